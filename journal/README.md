@@ -124,6 +124,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [core-03-drained](bug-core-03-drained.md) | SECURITY | open | `TestShareOfNullVersionDoesNotPublishDrainedContent` (internal/tools/simulation) |
 | [fix20-grantee-copy-source](bug-fix20-grantee-copy-source.md) | SECURITY | open | `TestGranteeCopyKeepsRestrictionsOfSource` (internal/tools/keysearch) |
 | [fix25-02](bug-fix25-02.md) | SECURITY | open | `TestEditOfGranteeCopyKeepsRestrictionsOfSibling` (internal/tools/keysearch) |
+| [client6-01](bug-client6-01.md) | WRONG | open | `TestSelfCopyThatRestatesTheMetadataRestoresItsVersion` (internal/tools/simulation) |
 | [client6-05](bug-client6-05.md) | WRONG | open | `TestListedSizeMatchesALaterDownload` (internal/tools/simulation) |
 | [client6-06](bug-client6-06.md) | WRONG | open | `TestTimeEditOfRcloneKeepsTheChecksumOfAnUnshippedUpload` (internal/tools/simulation) |
 | [fencing-13](bug-fencing-13.md) | WRONG | open | `TestDeleteOnAnUnfencedOldPrimaryIsNotUndone`, `TestDeleteAfterTheSecondOfTwoForcedFailoversIsNotUndone` (internal/tools/simulation) |
@@ -264,6 +265,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [fix3-01](bug-fix3-01.md) | SECURITY | fixed | `TestEditRefusesASharedDate` (internal/tools/simulation) |
 | [fix32-01](bug-fix32-01.md) | SECURITY | fixed | `TestSuspendedSelfCopyDoesNotPublishWhatItPulls`, `TestVersionedSelfCopyFailsIfItsPullReplacesTheNullVersion` (internal/tools/simulation) |
 | [fix32-02](bug-fix32-02.md) | SECURITY | fixed | `TestSelfCopyThatRejectsTheUnpulledVersionHasItsOwnACL` (internal/tools/simulation) |
+| [fix35-02](bug-fix35-02.md) | SECURITY | fixed | `TestSelfCopyOfANoncurrentNullVersionFailsOnlyIfItsPullMayReplaceIt` (internal/tools/simulation) |
 | [fix8-01](bug-fix8-01.md) | SECURITY | fixed | `TestReplay` and `TestSearch/sibling-edits` (internal/tools/keysearch) |
 | [fix8-01-sibling-edit](bug-fix8-01-sibling-edit.md) | SECURITY | fixed | `TestBoundRevocationReachesUnshippedSelfCopy` (internal/shard), `TestReplay` (internal/tools/keysearch) |
 | [fix9-02](bug-fix9-02.md) | SECURITY | fixed | `TestReplay` and `TestSearch/sibling-grants` (internal/tools/keysearch) |
@@ -321,7 +323,6 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [apps-05](bug-apps-05.md) | WRONG | fixed | `TestPartCopyAcceptsADateThatHolds`, `TestCompletionRefusesPartsOfTwoContentsUnderOneDate` (internal/tools/simulation) |
 | [apps-06](bug-apps-06.md) | WRONG | fixed | `TestOneClockOfABareQuorumDatesNoWrite` (internal/tools/simulation) |
 | [client5-01](bug-client5-01.md) | WRONG | fixed | `TestHeaderEditThatNamesTheCurrentVersionStaysBeneathUnshippedChanges` (internal/tools/simulation) |
-| [client6-01](bug-client6-01.md) | WRONG | fixed | `TestSelfCopyThatRestatesTheMetadataRestoresItsVersion` (internal/tools/simulation) |
 | [client6-04](bug-client6-04.md) | WRONG | fixed | `TestBatchDeletionThatAFailoverInterruptsAnswers500`, `TestBatchDeletionContinuesAfterASwitchover` (internal/tools/simulation) |
 | [clients-01](bug-clients-01.md) | WRONG | fixed | `TestNewProxySendsNothingToTheStandby` (internal/deploy) |
 | [clients-08](bug-clients-08.md) | WRONG | fixed | `TestCompletionComparesAReplacedPartByItsETag` (internal/gateway) |
@@ -339,6 +340,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [fix28-03](bug-fix28-03.md) | WRONG | fixed | `TestBacklogIsKeptUntilTheReceiverHasItsFirstWatermarks` (internal/replication) |
 | [fix3-04](bug-fix3-04.md) | WRONG | fixed | `TestPurgesMoveADateAtMostOneSecondAhead` (internal/shard) |
 | [fix30-01](bug-fix30-01.md) | WRONG | fixed | `TestRebuildLosesTheResultsOfAWrittenOffEpoch` (internal/control) |
+| [fix35-01](bug-fix35-01.md) | WRONG | fixed | `TestHeaderEditThatRemovesExpiresStaysBeneathAnUnshippedUpload` (internal/tools/simulation) |
 | [fix4-02](bug-fix4-02.md) | WRONG | fixed | `TestPurgesMoveADateAtMostOneSecondAhead` (internal/shard) |
 | [fix6-03](bug-fix6-03.md) | WRONG | fixed | `TestSettledKeyDoesNotHideASimilarKeyOfAnotherBucket` (internal/replication) |
 | [forced-empty](bug-forced-empty.md) | WRONG | fixed | `TestEmptyClusterCannotBeForced` (internal/tools/simulation) |

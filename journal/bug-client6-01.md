@@ -1,13 +1,15 @@
 # client6-01: a restore by `mc cp --version-id` is undone by an older upload or delete
 
 - Class: WRONG
-- State: fixed
+- State: open
 - Found by: an independent test of the clients
 - Test: `TestSelfCopyThatRestatesTheMetadataRestoresItsVersion` (internal/tools/simulation)
-- Cost: an `mc cp --attr` that changes no header is the same request, so it also restores its version
+- Cost: none
+- Known issue: While an epoch is undrained, `mc cp --version-id` of the version that is current on the new primary counts as a header edit, so an unshipped upload or delete marker becomes current after the drain. The restored version remains as a noncurrent one. Restore with `aws s3api copy-object`.
 
-After a failover, mc restored the version that was current on the new primary. The drain then made an unshipped upload or delete marker current.
+After a failover, mc restored the version that was current on the new primary. The drain then made an unshipped upload or delete marker current, in 12 of 12 cases.
 
-**Cause.** mc sends `x-amz-metadata-directive: REPLACE` with the version's own headers. Since [client5-01](bug-client5-01.md), that counted as a header edit, which stays beneath unshipped changes.
+**Cause.** mc sends `x-amz-metadata-directive: REPLACE` with the version's own headers. Since [client5-01](bug-client5-01.md), that counts as a header edit, which stays beneath unshipped changes. It is a regression from that fix.
 
-**Fix.** A copy that names a version is a restoration if it has that version's headers and tags, and states no ACL. The comparison allows for what mc does to them: it drops `Expires`, and adds the tag count as user metadata.
+**Attempt.** A copy that restated the version's headers and tags counted as a restoration. That fixed this case, but a header edit can be the same request, and it then lifted stale bytes above an unshipped change.
+That is the worse error, so the attempt was reverted: see [fix35-01](bug-fix35-01.md).

@@ -133,7 +133,7 @@ func (r *request) copyToOtherKey(source *copySource, options *copyOptions) (gate
 		return gateway.WriteResult{}, err
 	}
 	isSameKey := source.bucketName == r.bucketName && source.key == r.key
-	if source.namesReplaced || isSameKey && r.findUnpulledSource(source) != nil && r.hasPulledOtherSource(source, record) {
+	if source.namesReplaced || isSameKey && r.hasPulledOtherSource(source, record) {
 		return gateway.WriteResult{}, gateway.ErrPreconditionFailed
 	}
 	options.algorithm = cmp.Or(options.algorithm, checksum.FindAlgorithm(record.Content.Checksum.Algorithm))

@@ -57,7 +57,17 @@ func (r *request) hasPulledOtherContent(record *object.Record) bool {
 
 // hasPulledOtherSource is hasPulledOtherContent for a self-copy that identifies record by its version ID alone.
 func (r *request) hasPulledOtherSource(source *copySource, record *object.Record) bool {
-	return source.hasVersionID && !source.conditions.namesContent() && r.hasPulledOtherContent(record)
+	unpulled := r.pulls.GetUnpulled()
+	switch {
+	case unpulled == nil || !source.hasVersionID || source.conditions.namesContent():
+		return false
+	case unpulled.GetVersionID() == record.GetVersionID():
+		return r.hasPulledOtherContent(record)
+	}
+	// unpulled was the current version. A null version above it came with the pull, as may one beneath an upload of this epoch.
+	content, epoch := record.Content.Version, r.readRole.Epoch
+	return record.GetVersionID() == object.NullVersionID && content.Epoch < epoch &&
+		(content.After(unpulled.Content.Version) || unpulled.Content.Version.Epoch == epoch)
 }
 
 // selectSelfCopyGrants returns the grants of record if requested only restates those that the request's own pull has replaced.

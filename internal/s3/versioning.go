@@ -2,7 +2,6 @@ package s3
 
 import (
 	"errors"
-	"maps"
 	"strings"
 
 	"github.com/epochstore/epochstore/internal/control"
@@ -129,7 +128,6 @@ func (r *request) copyVersionOntoItself(source *copySource, options *copyOptions
 	configuration, isSuspended := r.server.control.GetConfiguration(), r.bucket.Versioning == control.VersioningSuspended
 	editsStaleSource := configuration.ClusterVersion < release.VersionKeyUnits && !source.hasVersionID && configuration.HasUndrainedEpoch()
 	// mc names the current version in a header edit. Such a copy restores nothing, and its stale bytes must not rise above an unshipped change.
-	// mc also uses REPLACE to restore a version, but then restates that version's metadata.
 	mayEditCurrent := configuration.ClusterVersion >= release.VersionKeyUnits && source.hasVersionID && options.replacesHeaders && configuration.HasUndrainedEpoch()
 	if isSuspended || editsStaleSource || mayEditCurrent {
 		current, err := r.server.gateway.HeadObject(r.server.ctx, r.bucket, r.key)
@@ -144,41 +142,11 @@ func (r *request) copyVersionOntoItself(source *copySource, options *copyOptions
 			return r.copyOntoItself(source, options)
 		}
 		if mayEditCurrent && err == nil && source.versionID == r.bucket.FormatVersionID(r.key, current.GetVersionID()) {
-			source.namesCurrent = !r.restatesMetadata(options, &current) && r.isAllowed(r.bucket, access{action: policy.GetObject, key: r.key, record: &current})
+			source.namesCurrent = r.isAllowed(r.bucket, access{action: policy.GetObject, key: r.key, record: &current})
 		} else if mayEditCurrent {
 			unpulled := r.findUnpulledSource(source)
 			source.namesReplaced = unpulled != nil && unpulled.HasContent()
 		}
 	}
 	return r.copyToOtherKey(source, options)
-}
-
-// mcTagCountHeader is the user metadata that mc adds to the copy of an object with tags.
-const mcTagCountHeader = userMetadataPrefix + "x-amz-tagging-count"
-
-// restatesMetadata reports whether a copy with options has the headers and the tags of record, and states no ACL.
-func (r *request) restatesMetadata(options *copyOptions, record *object.Record) bool {
-	if _, hasACL, _ := r.parseACLHeaders(r.Headers, r.bucket.Owner); hasACL { // parseCopyOptions has returned any error.
-		return false
-	}
-	defaultHeaders := []object.Pair{{Name: "content-type", Value: defaultContentType}}
-	requested, stored := collectPairs(defaultHeaders, options.metadata.Headers), collectPairs(defaultHeaders, record.Headers.Values)
-	if _, found := requested["expires"]; !found { // mc does not restate it.
-		delete(stored, "expires")
-	}
-	delete(requested, mcTagCountHeader)
-	delete(stored, mcTagCountHeader)
-	return maps.Equal(requested, stored) &&
-		(!options.replacesTags || maps.Equal(collectPairs(options.metadata.Tags), collectPairs(record.Tags.Values)))
-}
-
-// collectPairs maps each name in lists to its last value.
-func collectPairs(lists ...[]object.Pair) map[string]string {
-	values := map[string]string{}
-	for _, pairs := range lists {
-		for _, pair := range pairs {
-			values[pair.Name] = pair.Value
-		}
-	}
-	return values
 }

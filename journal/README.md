@@ -124,6 +124,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [core-03-drained](bug-core-03-drained.md) | SECURITY | open | `TestShareOfNullVersionDoesNotPublishDrainedContent` (internal/tools/simulation) |
 | [fix20-grantee-copy-source](bug-fix20-grantee-copy-source.md) | SECURITY | open | `TestGranteeCopyKeepsRestrictionsOfSource` (internal/tools/keysearch) |
 | [fix25-02](bug-fix25-02.md) | SECURITY | open | `TestEditOfGranteeCopyKeepsRestrictionsOfSibling` (internal/tools/keysearch) |
+| [fix34-02](bug-fix34-02.md) | SECURITY | open | `TestLaterPublicUploadDoesNotPublishRevokedContent` (internal/tools/simulation) |
 | [client6-01](bug-client6-01.md) | WRONG | open | `TestSelfCopyThatRestatesTheMetadataRestoresItsVersion` (internal/tools/simulation) |
 | [client6-05](bug-client6-05.md) | WRONG | open | `TestListedSizeMatchesALaterDownload` (internal/tools/simulation) |
 | [client6-06](bug-client6-06.md) | WRONG | open | `TestTimeEditOfRcloneKeepsTheChecksumOfAnUnshippedUpload` (internal/tools/simulation) |
@@ -265,6 +266,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [fix3-01](bug-fix3-01.md) | SECURITY | fixed | `TestEditRefusesASharedDate` (internal/tools/simulation) |
 | [fix32-01](bug-fix32-01.md) | SECURITY | fixed | `TestSuspendedSelfCopyDoesNotPublishWhatItPulls`, `TestVersionedSelfCopyFailsIfItsPullReplacesTheNullVersion` (internal/tools/simulation) |
 | [fix32-02](bug-fix32-02.md) | SECURITY | fixed | `TestSelfCopyThatRejectsTheUnpulledVersionHasItsOwnACL` (internal/tools/simulation) |
+| [fix34-01](bug-fix34-01.md) | SECURITY | fixed | `TestStandbyEnforcesUnpulledPendingRecordOnlyAfterBeingPrimary` (internal/shard) |
 | [fix35-02](bug-fix35-02.md) | SECURITY | fixed | `TestSelfCopyOfANoncurrentNullVersionFailsOnlyIfItsPullMayReplaceIt` (internal/tools/simulation) |
 | [fix8-01](bug-fix8-01.md) | SECURITY | fixed | `TestReplay` and `TestSearch/sibling-edits` (internal/tools/keysearch) |
 | [fix8-01-sibling-edit](bug-fix8-01-sibling-edit.md) | SECURITY | fixed | `TestBoundRevocationReachesUnshippedSelfCopy` (internal/shard), `TestReplay` (internal/tools/keysearch) |

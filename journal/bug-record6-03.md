@@ -8,6 +8,6 @@
 
 A public object was overwritten with a large private one behind a cut link. The new primary pulled the record and answered 403. After a failback before the body had arrived, the same cluster returned the old bytes to anonymous users.
 
-Authorization saw a pending record only while the shard owned its logged epoch. It now also sees it on a standby, if a pull has brought one of the key's offers or one of them precedes the current epoch.
-Such a read says `x-epochstore-pulled: incomplete`. A standby whose pending offers all belong to the current epoch ignores them as before.
+Authorization saw a pending record only while the shard owned its logged epoch. It now also sees it on a standby, if a pull has brought one of the key's offers or their row is from an earlier epoch ([fix34-01](bug-fix34-01.md)).
+Such a read says `x-epochstore-pulled: incomplete`. A standby ignores the other pending offers as before.
 The restriction ends as on the primary: when the body or a later change arrives, or the sender is rebuilt or restored.

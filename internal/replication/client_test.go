@@ -38,7 +38,8 @@ func (h *harness) sendWrite(name string, write shard.Write, body []byte) shardrp
 func (h *harness) applyWrite(name string, write shard.Write, body []byte) object.Version {
 	h.t.Helper()
 	reply := h.sendWrite(name, write, body)
-	if reply.Status != shard.StatusApplied || reply.Pull&^shardrpc.PullSkipped != shardrpc.PullNone {
+	isSkipAllowed := reply.Pull == shardrpc.PullSkipped && write.Operation != shard.OperationPut
+	if reply.Status != shard.StatusApplied || reply.Pull != shardrpc.PullNone && !isSkipAllowed {
 		h.t.Fatalf("the unconditional write of %q has the reply %+v", name, reply)
 	}
 	return reply.Version

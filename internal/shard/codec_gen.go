@@ -8393,8 +8393,8 @@ func (z *legacySupersededKey) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *pendingUnit) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Offers)))
 	for za0001 := range z.Offers {
 		o, err = z.Offers[za0001].MarshalMsg(o)
@@ -8409,6 +8409,7 @@ func (z *pendingUnit) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "PulledVersion")
 		return
 	}
+	o = msgp.AppendUint32(o, uint32(z.FirstEpoch))
 	return
 }
 
@@ -8462,6 +8463,18 @@ func (z *pendingUnit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FirstEpoch")
+				return
+			}
+			z.FirstEpoch = object.Epoch(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8480,7 +8493,7 @@ func (z *pendingUnit) Msgsize() (s int) {
 	for za0001 := range z.Offers {
 		s += z.Offers[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size + z.PulledVersion.Msgsize()
+	s += msgp.Uint64Size + z.PulledVersion.Msgsize() + msgp.Uint32Size
 	return
 }
 

@@ -17,6 +17,7 @@ type pendingUnit struct {
 	Offers            []Offer
 	SenderIncarnation uint64
 	PulledVersion     object.Version // The latest content when a pull last brought or repeated an offer.
+	FirstEpoch        object.Epoch   // The shard's epoch when the row was created.
 	isStored          bool           `msg:"-"`
 }
 
@@ -82,6 +83,7 @@ func (m *Merge) storePending(tx *transaction, unit Unit, effects []OfferEffect) 
 	}
 	if !pending.isStored {
 		tx.state.PendingCount++
+		pending.FirstEpoch = tx.state.Version.Epoch
 	} else if pending.SenderIncarnation < tx.state.Copy.PeerIncarnation { // The discarded offers may include a revocation.
 		tx.buffers.keyChanges.needsFullHistory = true
 	}
@@ -183,10 +185,10 @@ func (s *Shard) FindEnforcedPending(key object.Key) (*object.Record, error) {
 	return s.findPendingRecord(key, true)
 }
 
-// isEnforcedOnStandby reports whether a pull has brought an offer, or one precedes epoch, which the other cluster owns.
-// The clusters own alternate epochs, so this one may have been the primary since that offer's change.
+// isEnforcedOnStandby reports whether a pull has brought an offer, or the row precedes epoch, which the other cluster owns.
+// The clusters own alternate epochs, so this one may have been the primary since then. No later offer changes the result.
 func (p *pendingUnit) isEnforcedOnStandby(epoch object.Epoch) bool {
-	return p.PulledVersion != object.Version{} || slices.ContainsFunc(p.Offers, func(offer Offer) bool { return offer.Record.GetLatestVersion().Epoch < epoch })
+	return p.PulledVersion != object.Version{} || p.FirstEpoch < epoch
 }
 
 func (s *Shard) findPendingRecord(key object.Key, mustBeEnforced bool) (*object.Record, error) {

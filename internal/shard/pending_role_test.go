@@ -8,11 +8,12 @@ import (
 
 func TestStandbyEnforcesUnpulledPendingRecordOnlyAfterBeingPrimary(t *testing.T) {
 	link := newTestLink(t)
-	removed := link.a.addKeyVersion()
+	removed, removedLater := link.a.addKeyVersion(), link.a.addKeyVersion()
 	link.a.addKeyVersion()
 	link.finishMaintenance()
 	link.a.write(&Write{Operation: OperationDelete, Versioning: VersioningExact, Key: removed})
 	uploaded := link.a.write(&Write{Operation: OperationPut, Versioning: VersioningEnabled, Record: makeInlineRecord("body")}, []byte("body"))
+	uploadedKey := testKey.MakeVersionKey(uploaded.Target.GetID())
 	merge := link.a.readKeyUnit().merge // It has no body.
 	merge.Units = []Unit{{End: len(merge.Offers)}}
 	link.b.run(&merge)
@@ -27,7 +28,14 @@ func TestStandbyEnforcesUnpulledPendingRecordOnlyAfterBeingPrimary(t *testing.T)
 		link.b.run(&AdvanceEpoch{Epoch: epoch})
 		requirePending(epoch > 1)
 	}
-	link.a.shipKey(testKey.MakeVersionKey(uploaded.Target.GetID()))
+	link.a.run(&AdvanceEpoch{Epoch: 3})
+	link.a.write(&Write{Operation: OperationDelete, Versioning: VersioningExact, Key: removedLater})
+	link.a.write(&Write{Operation: OperationEdit, Versioning: VersioningExact, Key: uploadedKey, Registers: object.TagsRegister, Record: new(object.Record)})
+	merge = link.a.readKeyUnit().merge // Its offer of the upload is from epoch 3.
+	merge.Units = []Unit{{End: len(merge.Offers)}}
+	link.b.run(&merge)
+	requirePending(true)
+	link.a.shipKey(uploadedKey)
 	link.b.run(&merge)
 	requirePending(false)
 }

@@ -125,6 +125,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [fix20-grantee-copy-source](bug-fix20-grantee-copy-source.md) | SECURITY | open | `TestGranteeCopyKeepsRestrictionsOfSource` (internal/tools/keysearch) |
 | [fix25-02](bug-fix25-02.md) | SECURITY | open | `TestEditOfGranteeCopyKeepsRestrictionsOfSibling` (internal/tools/keysearch) |
 | [fix34-02](bug-fix34-02.md) | SECURITY | open | `TestLaterPublicUploadDoesNotPublishRevokedContent` (internal/tools/simulation) |
+| [fix37-01](bug-fix37-01.md) | SECURITY | open | `TestSelfCopyOfANullVersionBeneathAMarkerFailsIfItsPullReplacesIt` (internal/tools/simulation) |
 | [client6-01](bug-client6-01.md) | WRONG | open | `TestSelfCopyThatRestatesTheMetadataRestoresItsVersion` (internal/tools/simulation) |
 | [client6-05](bug-client6-05.md) | WRONG | open | `TestListedSizeMatchesALaterDownload` (internal/tools/simulation) |
 | [client6-06](bug-client6-06.md) | WRONG | open | `TestTimeEditOfRcloneKeepsTheChecksumOfAnUnshippedUpload` (internal/tools/simulation) |
@@ -267,7 +268,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [fix32-01](bug-fix32-01.md) | SECURITY | fixed | `TestSuspendedSelfCopyDoesNotPublishWhatItPulls`, `TestVersionedSelfCopyFailsIfItsPullReplacesTheNullVersion` (internal/tools/simulation) |
 | [fix32-02](bug-fix32-02.md) | SECURITY | fixed | `TestSelfCopyThatRejectsTheUnpulledVersionHasItsOwnACL` (internal/tools/simulation) |
 | [fix34-01](bug-fix34-01.md) | SECURITY | fixed | `TestStandbyEnforcesUnpulledPendingRecordOnlyAfterBeingPrimary` (internal/shard) |
-| [fix35-02](bug-fix35-02.md) | SECURITY | fixed | `TestSelfCopyOfANoncurrentNullVersionFailsOnlyIfItsPullMayReplaceIt` (internal/tools/simulation) |
+| [fix35-02](bug-fix35-02.md) | SECURITY | fixed | `TestSelfCopyOfANoncurrentNullVersionFailsOnlyIfItsPullReplacesIt` (internal/tools/simulation) |
 | [fix8-01](bug-fix8-01.md) | SECURITY | fixed | `TestReplay` and `TestSearch/sibling-edits` (internal/tools/keysearch) |
 | [fix8-01-sibling-edit](bug-fix8-01-sibling-edit.md) | SECURITY | fixed | `TestBoundRevocationReachesUnshippedSelfCopy` (internal/shard), `TestReplay` (internal/tools/keysearch) |
 | [fix9-02](bug-fix9-02.md) | SECURITY | fixed | `TestReplay` and `TestSearch/sibling-grants` (internal/tools/keysearch) |
@@ -520,6 +521,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [fix25-01](bug-fix25-01.md) | PROMISE | fixed | `TestTagEditKeepsTheDateIfAFinalConflictMergesAfterASecondFailover` (internal/shard) |
 | [fix26-01](bug-fix26-01.md) | PROMISE | fixed | `TestStaggeredShutdownFinishesTheUploadsOfTheLastNode` (internal/tools/simulation) |
 | [fix33-02](bug-fix33-02.md) | PROMISE | fixed | `TestRefusedWriteReportsTheClusterThatItRead`, `TestRefusalOfABodyReportsTheCurrentEpoch` (internal/tools/simulation) |
+| [fix37-02](bug-fix37-02.md) | PROMISE | fixed | `TestSelfCopyOfANoncurrentNullVersionFailsOnlyIfItsPullReplacesIt` (internal/tools/simulation) |
 | [fix4-03](bug-fix4-03.md) | PROMISE | fixed | `TestStatusTellsTheFirstHistoryFromTheSecond` (internal/tools/simulation) |
 | [fix5-02](bug-fix5-02.md) | PROMISE | fixed | `TestPendingOffersDecideConditionsOnlyAfterAPull` (internal/shard) |
 | [fix6-04](bug-fix6-04.md) | PROMISE | fixed | `TestTagEditKeepsTheDateAfterAFastClockWasCorrected`, `TestCollectionDoesNotWaitForTheDateOfACorrectedClock`, `TestCollectionDoesNotWaitForAnUploadThatFollowsACollectedDate` (internal/shard) |

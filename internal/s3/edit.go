@@ -57,17 +57,16 @@ func (r *request) hasPulledOtherContent(record *object.Record) bool {
 
 // hasPulledOtherSource is hasPulledOtherContent for a self-copy that identifies record by its version ID alone.
 func (r *request) hasPulledOtherSource(source *copySource, record *object.Record) bool {
-	unpulled := r.pulls.GetUnpulled()
+	unpulled, destination := r.pulls.GetUnpulled(), readConditions{ifMatch: r.Headers.Get("if-match")}
 	switch {
-	case unpulled == nil || !source.hasVersionID || source.conditions.namesContent():
+	case unpulled == nil || !source.hasVersionID || source.conditions.namesContent(), destination.namesContent() && destination.checkRecord(record) == nil:
 		return false
 	case unpulled.GetVersionID() == record.GetVersionID():
 		return r.hasPulledOtherContent(record)
 	}
-	// unpulled was the current version. A null version above it came with the pull, as may one beneath an upload of this epoch.
-	content, epoch := record.Content.Version, r.readRole.Epoch
-	return record.GetVersionID() == object.NullVersionID && content.Epoch < epoch &&
-		(content.After(unpulled.Content.Version) || unpulled.Content.Version.Epoch == epoch)
+	// unpulled was the current version, so an older epoch's null version above it came with the pull.
+	content := record.Content.Version
+	return record.GetVersionID() == object.NullVersionID && content.Epoch < r.readRole.Epoch && content.After(unpulled.Content.Version)
 }
 
 // selectSelfCopyGrants returns the grants of record if requested only restates those that the request's own pull has replaced.

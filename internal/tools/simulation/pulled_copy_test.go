@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/tools/knownbug"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/tools/s3client"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -87,12 +88,12 @@ func TestSelfCopyThatRejectsTheUnpulledVersionHasItsOwnACL(t *testing.T) {
 	})
 }
 
-func TestSelfCopyOfANoncurrentNullVersionFailsOnlyIfItsPullMayReplaceIt(t *testing.T) {
+func TestSelfCopyOfANoncurrentNullVersionFailsOnlyIfItsPullReplacesIt(t *testing.T) {
 	runVersionTest(t, func(f versionFixture) {
 		suspendVersioning := func() {
 			f.putResource("", "versioning=", "<VersioningConfiguration><Status>Suspended</Status></VersioningConfiguration>")
 		}
-		keys := []string{"replaced", "replaced-beneath-upload", "uncovered"}
+		keys := []string{"replaced", "replaced-with-etag", "unchanged", "uncovered"}
 		for _, key := range keys {
 			f.sendPut(key, "", []byte("shipped"))
 		}
@@ -102,23 +103,48 @@ func TestSelfCopyOfANoncurrentNullVersionFailsOnlyIfItsPullMayReplaceIt(t *testi
 			currentQueries[key] = "versionId=" + string(f.sendPut(key, "", []byte("current")).Header.Peek("x-amz-version-id"))
 		}
 		suspendVersioning()
+		var etag string
 		resume := f.failOverWithStalledDrain(func() {
 			f.sendPut("replaced", "", []byte("unshipped"))
-			f.sendPut("replaced-beneath-upload", "", []byte("unshipped"))
+			etag = string(f.sendPut("replaced-with-etag", "", []byte("unshipped")).Header.Peek("ETag"))
+			f.sendPut("unchanged", "acl=&"+currentQueries["unchanged"], nil, publicACLHeader)
 			f.deleteVersion(topology.ClusterA, "uncovered", currentQueries["uncovered"])
 		})
-		copyNullVersion := func(key string, expectedStatus int) {
-			request := s3client.Request{Method: http.MethodPut, Key: key, Headers: makeSelfCopyHeaders(key, "versionId=null", publicACLHeader)}
+		copyNullVersion := func(key string, expectedStatus int, conditions ...s3client.Header) {
+			request := s3client.Request{Method: http.MethodPut, Key: key, Headers: makeSelfCopyHeaders(key, "versionId=null", append(conditions, publicACLHeader)...)}
 			f.requireStatus(topology.ClusterB, request, expectedStatus, "the self-copy of "+key)
 		}
 		copyNullVersion("uncovered", http.StatusOK)
 		f.enableVersioning()
 		copyNullVersion("replaced", http.StatusPreconditionFailed)
-		f.sendPut("replaced-beneath-upload", "", []byte("later"))
-		copyNullVersion("replaced-beneath-upload", http.StatusPreconditionFailed)
+		copyNullVersion("replaced-with-etag", http.StatusOK, s3client.Header{Name: "if-match", Value: etag})
+		f.sendPut("unchanged", "", []byte("later"))
+		copyNullVersion("unchanged", http.StatusOK)
 		resume()
 		f.requireOtherUserStatus("replaced", "", http.StatusForbidden)
-		f.requireOtherUserStatus("replaced-beneath-upload", "", http.StatusForbidden)
+	})
+}
+
+func TestSelfCopyOfANullVersionBeneathAMarkerFailsIfItsPullReplacesIt(t *testing.T) {
+	runVersionTest(t, func(f versionFixture) {
+		f.sendPut("photo", "", []byte("shipped"))
+		f.enableVersioning()
+		f.deleteVersion(topology.ClusterA, "photo", "")
+		f.putResource("", "versioning=", "<VersioningConfiguration><Status>Suspended</Status></VersioningConfiguration>")
+		resume := f.failOverWithStalledDrain(func() { f.sendPut("photo", "", []byte("unshipped")) })
+		f.enableVersioning()
+		client := require.Value(s3client.New(f.config.GetEndpoints(topology.ClusterB)[0], f.client))
+		defer client.CloseIdleConnections()
+		var response s3client.Response
+		request := s3client.Request{Method: http.MethodPut, Bucket: "simulation", Key: "photo", Headers: makeSelfCopyHeaders("photo", "versionId=null", publicACLHeader)}
+		require.NoError(f.t, client.Do(&request, &response))
+		resume()
+		var violation error
+		if status := response.Header.StatusCode(); status != http.StatusPreconditionFailed {
+			f.requireOtherUserStatus("photo", "", http.StatusOK)
+			violation = fmt.Errorf("the self-copy has status %d and published the private upload, expected 412", status)
+		}
+		knownbug.ExpectFailure(f.t, "fix37-01", violation)
 	})
 }
 

@@ -138,6 +138,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [drain-K21-versioned](bug-drain-K21-versioned.md) | HANG | open | `TestLostBodyInACompleteCopyDoesNotBlockVersionedExpiry` (internal/tools/simulation) |
 | [fix20-03-unshipped](bug-fix20-03-unshipped.md) | HANG | open | `TestMergeReadsFewVersionsAboveCopiedNullVersion` (internal/shard) |
 | [fix31-02](bug-fix31-02.md) | HANG | open | `TestUrgentBodyShipsWhileSmallUploadsOverloadTheLink` (internal/replication) |
+| [fix36-02](bug-fix36-02.md) | HANG | open | `TestOlderVersionShipsWhileTheNullVersionIsRemovedAndUploaded` (internal/replication) |
 | [fix8-02-local-copies](bug-fix8-02-local-copies.md) | HANG | open | `TestRemovedSiblingsAddFewRowsForLocalCopies` (internal/shard) |
 | [storage-K15](bug-storage-K15.md) | HANG | open | `TestRetainedCopiesLeaveRoomForLiveObjects` (internal/tools/simulation) |
 | [units-06](bug-units-06.md) | HANG | open | `TestSelfCopyThatKeepsBeingReplacedShipsDuringADrain` (internal/replication) |
@@ -448,6 +449,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [fix3-02](bug-fix3-02.md) | HANG | fixed | `TestInlineVersionReplacedWithinRoundTripShips` (internal/replication) |
 | [fix3-03](bug-fix3-03.md) | HANG | fixed | `TestReplacedVersionShipsWhileEpochIsUndrained` (internal/replication) |
 | [fix32-03](bug-fix32-03.md) | HANG | fixed | `TestReplicaOfARestoredShardIsCreatedWithoutAPacedFlush` (internal/multiraft) |
+| [fix36-01](bug-fix36-01.md) | HANG | fixed | `TestRemovalThatEmptiesAKeyDoesNotHoldACopy`, `TestRemovalHoldsACopyOfAKeyThatKeepsTwoVersions` (internal/replication) |
 | [fix7-01](bug-fix7-01.md) | HANG | fixed | `TestMergeKeepsANodeWhoseSuccessorWasRemoved` (internal/control) |
 | [fix8-02](bug-fix8-02.md) | HANG | fixed | `TestRemovedSiblingsAddNoRowsForCopiesOfThePeer` (internal/shard) |
 | [fix9-01](bug-fix9-01.md) | HANG | fixed | `TestMergeOfTwoRemovalsKeepsThreeFailureDomains` (internal/control) |

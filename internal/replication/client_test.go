@@ -48,12 +48,17 @@ func (h *harness) applyWrite(name string, write shard.Write, body []byte) object
 // uploadObject stores a unique body, whose size must be a multiple of 8.
 func (h *harness) uploadObject(name string, size int) object.Version {
 	h.t.Helper()
+	return h.uploadWithVersioning(name, size, shard.VersioningOff)
+}
+
+func (h *harness) uploadWithVersioning(name string, size int, versioning shard.Versioning) object.Version {
+	h.t.Helper()
 	var blob object.BlobID
 	binary.BigEndian.PutUint64(blob[:], h.requestCount.Add(1))
 	body, record := bytes.Repeat(blob[:8], size/8), &object.Record{Content: object.Content{Size: int64(size)}}
 	if size <= object.ChunkSize {
 		record.Content.InlineCRC = object.ComputeCRC(body)
-		return h.applyWrite(name, shard.Write{Operation: shard.OperationPut, Record: record}, body)
+		return h.applyWrite(name, shard.Write{Operation: shard.OperationPut, Versioning: versioning, Record: record}, body)
 	}
 	primary := h.configuration.Load().GetPrimary()
 	for index, chunk := range slices.Collect(slices.Chunk(body, object.ChunkSize)) {
@@ -61,7 +66,7 @@ func (h *harness) uploadObject(name string, size int) object.Version {
 		h.requireNoError(h.clients[primary].StageChunk(h.t.Context(), shardrpc.Address{Cluster: primary}, command, chunk))
 	}
 	record.Content.Parts = []object.Part{{Blob: blob, Size: int64(size)}}
-	return h.applyWrite(name, shard.Write{Operation: shard.OperationPut, Record: record}, nil)
+	return h.applyWrite(name, shard.Write{Operation: shard.OperationPut, Versioning: versioning, Record: record}, nil)
 }
 
 func (h *harness) uploadObjects(prefix string, count, size int) (names []string) {

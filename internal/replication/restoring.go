@@ -55,7 +55,7 @@ func (w *worker) trackRemovals(merge *shard.Merge) (deferRemovals func(outcomes 
 // Any version from after the removal ends the wait. A self-copy causes none, because it cannot be pinned and so may never arrive.
 func (w *worker) deferUnitRemovals(offers []shard.Offer, outcomes []byte) error {
 	first := slices.Index(outcomes, byte(shard.OutcomeNeedContentFirst))
-	if first < 0 || offers[first].Record.Content.Source != nil {
+	if first < 0 || offers[first].Record.Content.Source != nil || !hasRemovalAfterWaitingUpload(offers, outcomes) {
 		return nil
 	}
 	current, err := w.Shard.GetRecord(offers[first].Key.GetObjectKey().MakeVersionKey(object.CurrentVersionID))
@@ -76,4 +76,21 @@ func (w *worker) deferUnitRemovals(offers []shard.Offer, outcomes []byte) error 
 		}
 	}
 	return nil
+}
+
+// hasRemovalAfterWaitingUpload reports whether merging only the removals among offers gives a state that the sender never had.
+func hasRemovalAfterWaitingUpload(offers []shard.Offer, outcomes []byte) bool {
+	var latestRemoval object.Version
+	for index := range offers {
+		if content := &offers[index].Record.Content; content.Deleted && offers[index].Key.IsObjectOrVersion() {
+			latestRemoval = object.MaxVersion(latestRemoval, content.Version)
+		}
+	}
+	for index := range offers {
+		content := &offers[index].Record.Content
+		if !content.Deleted && offers[index].Key.IsObjectOrVersion() && !shard.Outcome(outcomes[index]).IsSettled() && latestRemoval.After(content.Version) {
+			return true
+		}
+	}
+	return false
 }

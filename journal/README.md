@@ -143,6 +143,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [storage-K15](bug-storage-K15.md) | HANG | open | `TestRetainedCopiesLeaveRoomForLiveObjects` (internal/tools/simulation) |
 | [units-06](bug-units-06.md) | HANG | open | `TestSelfCopyThatKeepsBeingReplacedShipsDuringADrain` (internal/replication) |
 | [C-3](bug-C-3.md) | PROMISE | open | `TestEmptyBucketCanBeDeletedDuringAnOutage` (internal/tools/simulation) |
+| [ci-18](bug-ci-18.md) | PROMISE | open | `TestStandbyShowsTheEditsOfAForcedPrimaryInOrder` (internal/tools/simulation) |
 | [clients-06-header-timeout](bug-clients-06-header-timeout.md) | PROMISE | open | `TestLongCopyOutlastsTheHeaderTimeoutOfItsClient` (internal/s3) |
 | [fix15-02](bug-fix15-02.md) | PROMISE | open | `TestAlternatingBoundAndGranteeEditsKeepRecordSize` (internal/object) |
 | [fix16-02-late](bug-fix16-02-late.md) | PROMISE | open | `TestUploadLimitStartsBeforeASmallLogDiskIsFull` (internal/tools/simulation) |

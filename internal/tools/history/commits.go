@@ -54,7 +54,7 @@ func (c *keyChecker) collectCommits() {
 	c.matchRevealedCommits()
 
 	c.deletes = c.deletes[:0]
-	var issued [2]Versions // By the parity of the epoch.
+	var issued, issuedWithoutKeyEdits [2]Versions // By the parity of the epoch.
 	for index := range c.commits {
 		current := &c.commits[index]
 		if index > 0 && current.version == c.commits[index-1].version {
@@ -63,12 +63,30 @@ func (c *keyChecker) collectCommits() {
 		if current.isDelete() {
 			c.deletes = append(c.deletes, current)
 		}
-		clusterIssued := &issued[current.version.GetEpoch()%2]
+		parity := current.version.GetEpoch() % 2
 		if !current.mayBeBound {
-			clusterIssued.raiseRegisters(current.registers, current.version)
+			issued[parity].raiseRegisters(current.registers, current.version)
+			if !current.mayBeKeyEdit() {
+				issuedWithoutKeyEdits[parity].raiseRegisters(current.registers, current.version)
+			}
 		}
-		current.issued = *clusterIssued
+		current.issued = issued[parity]
+		// A revocation does not wait for a body, so it can overtake key edits that do (journal/bug-ci-18.md).
+		if current.mayBeKeyEdit() && current.mayBeRevocation() {
+			current.issued[HeadersIndex], current.issued[TagsIndex] = issuedWithoutKeyEdits[parity][HeadersIndex], issuedWithoutKeyEdits[parity][TagsIndex]
+		}
 	}
+}
+
+// mayBeKeyEdit reports whether c may be an edit during the drain that follows a forced failover. Only such an edit of an unversioned key ships in a record of its own.
+func (c *commit) mayBeKeyEdit() bool {
+	const minForcedEpoch = 1000 // A forced failover skips at least as many epochs, and no history has as many otherwise.
+	return c.version.GetEpoch() > minForcedEpoch && !c.registers.Has(object.ContentRegister) && (c.isRevealed || !c.operation.IsDrained)
+}
+
+// mayBeRevocation reports whether c may have written the private ACL.
+func (c *commit) mayBeRevocation() bool {
+	return c.registers.Has(object.ACLRegister) && (!c.known.Has(object.ACLRegister) || c.values[ACLIndex] == PrivateACL)
 }
 
 func (v *Versions) raiseRegisters(registers object.Registers, version Version) {

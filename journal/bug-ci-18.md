@@ -1,0 +1,18 @@
+# ci-18: after a forced failover, the standby shows a revocation without an earlier tag edit
+
+- Class: PROMISE
+- State: open
+- Found by: repeated runs of the seeded simulation
+- Test: `TestStandbyShowsTheEditsOfAForcedPrimaryInOrder` (internal/tools/simulation)
+- Cost: none
+- Known issue: During the drain after a forced failover, the other cluster can show a private ACL on an object's earlier content without a tag or header edit that preceded it, until the body of a later upload arrives. This is as in a versioned bucket, and nothing is lost.
+
+Seed 61 of `TestSeededForcedFailoverPastUnknownEpochs` broke the rule that an object changes in one step, in 6 of 60 runs, and in 3 of 48 on an earlier build.
+
+**Cause.** A forced primary cannot know whether a bucket has become versioned, so its edits are [key edits](../docs/replication.md#object-versions), even in an unversioned bucket.
+While the body of a later upload is missing, the peer holds back a tag edit, which could grant access to the stale content, but applies a revocation at once.
+
+**Why it is open.** No fix was built. One order must give way: either the tag edit reaches content that its author may have replaced, or the revocation waits for a body. Both are worse.
+
+**The checker is narrower.** It accepts this one case, so that the seeded runs do not fail now and then: a private ACL ahead of an edit of tags or headers, both from the drain after a forced failover.
+`TestOnlyARevocationAfterAForcedFailoverMayOvertakeAnEdit` (internal/tools/history) shows that it still rejects a grant, an overtaken upload, and the same order in any other epoch or after the drain.

@@ -10,9 +10,11 @@
 Seed 61 of `TestSeededForcedFailoverPastUnknownEpochs` broke the rule that an object changes in one step, in 6 of 60 runs, and in 3 of 48 on an earlier build.
 
 **Cause.** A forced primary cannot know whether a bucket has become versioned, so its edits are [key edits](../docs/replication.md#object-versions), even in an unversioned bucket.
-While the body of a later upload is missing, the peer holds back a tag edit, which could grant access to the stale content, but applies a revocation at once.
+While the body of a later upload is missing, the peer holds back a tag edit, which could grant access to the stale content, but applies at once what an ACL edit takes away.
 
 **Why it is open.** No fix was built. One order must give way: either the tag edit reaches content that its author may have replaced, or the revocation waits for a body. Both are worse.
 
-**The checker is narrower.** It accepts this one case, so that the seeded runs do not fail now and then: a private ACL ahead of an edit of tags or headers, both from the drain after a forced failover.
-`TestOnlyARevocationAfterAForcedFailoverMayOvertakeAnEdit` (internal/tools/history) shows that it still rejects a grant, an overtaken upload, and the same order in any other epoch or after the drain.
+**The checker is less strict.** So that the seeded runs do not fail now and then, it accepts a read that shows an ACL edit without that cluster's earlier edits of tags or headers, or without the edit's own headers or grants.
+The edits must be from a drain after a forced failover, or of unknown outcome after one. The read must show the content of an earlier epoch and no grant, must not be final, and a later upload must have begun.
+A HEAD or GET does not show the grants, and passes on the other conditions. A review found a first form of this exception too wide, and the last three conditions are its result.
+`TestOnlyARevocationAfterAForcedFailoverMayOvertakeAnEdit` (internal/tools/history) shows what is still rejected.

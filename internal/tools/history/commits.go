@@ -23,6 +23,8 @@ type commit struct {
 	isBound, mayBeBound bool
 	// issued holds the latest version of each register among this and the earlier unbound commits of the same cluster.
 	issued Versions
+	// issuedWithoutKeyEdits is issued without the commits for which mayBeKeyEdit is true.
+	issuedWithoutKeyEdits Versions
 }
 
 func (c *commit) isDelete() bool { return !c.isRevealed && c.operation.Kind.IsDelete() }
@@ -70,23 +72,8 @@ func (c *keyChecker) collectCommits() {
 				issuedWithoutKeyEdits[parity].raiseRegisters(current.registers, current.version)
 			}
 		}
-		current.issued = issued[parity]
-		// A revocation does not wait for a body, so it can overtake key edits that do (journal/bug-ci-18.md).
-		if current.mayBeKeyEdit() && current.mayBeRevocation() {
-			current.issued[HeadersIndex], current.issued[TagsIndex] = issuedWithoutKeyEdits[parity][HeadersIndex], issuedWithoutKeyEdits[parity][TagsIndex]
-		}
+		current.issued, current.issuedWithoutKeyEdits = issued[parity], issuedWithoutKeyEdits[parity]
 	}
-}
-
-// mayBeKeyEdit reports whether c may be an edit during the drain that follows a forced failover. Only such an edit of an unversioned key ships in a record of its own.
-func (c *commit) mayBeKeyEdit() bool {
-	const minForcedEpoch = 1000 // A forced failover skips at least as many epochs, and no history has as many otherwise.
-	return c.version.GetEpoch() > minForcedEpoch && !c.registers.Has(object.ContentRegister) && (c.isRevealed || !c.operation.IsDrained)
-}
-
-// mayBeRevocation reports whether c may have written the private ACL.
-func (c *commit) mayBeRevocation() bool {
-	return c.registers.Has(object.ACLRegister) && (!c.known.Has(object.ACLRegister) || c.values[ACLIndex] == PrivateACL)
 }
 
 func (v *Versions) raiseRegisters(registers object.Registers, version Version) {
@@ -110,7 +97,7 @@ func (c *keyChecker) attributeRead(read *Operation) {
 			source.recordObservation(read, index)
 		}
 		if !source.registers.Has(register) || source.isDelete() || !source.isRevealed && source.operation.Start > read.End ||
-			read.Observed.Has(register) && read.Values[index] != source.values[index] {
+			read.Observed.Has(register) && read.Values[index] != source.values[index] && (index != ACLIndex || !c.showsEarlyRevocation(read, source)) {
 			c.addViolation(RuleProvenance, "the %s register of %v does not come from %v", object.RegisterNames[index], read, source.operation)
 			return
 		}

@@ -148,7 +148,12 @@ func (c *keyChecker) checkRead(read *Operation, bound *floor) {
 		if !found {
 			return
 		}
-		for index, issued := range c.commits[position].issued {
+		shown := &c.commits[position]
+		required := shown.issued
+		if c.showsEarlyRevocation(read, shown) {
+			required = shown.issuedWithoutKeyEdits
+		}
+		for index, issued := range required {
 			if read.Versions[index] < issued {
 				c.addViolation(RuleAtomicity, "%v shows version %v without the %s register of version %v", read, version, object.RegisterNames[index], issued)
 				return

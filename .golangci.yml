@@ -30,8 +30,9 @@ linters:
     depguard:
       rules:
         product:
-          files: ["**/internal/**", "!**/internal/tools/**", "!$test"]
+          files: ["**/internal/**", "!**/internal/tools/**", "!**/internal/testutil/**", "!$test"]
           deny:
+            - {pkg: github.com/epochstore/epochstore/internal/testutil, desc: a node must not depend on test support}
             - {pkg: github.com/epochstore/epochstore/internal/tools, desc: a node must not depend on the tools that test it}
         shard:
           files: ["**/internal/shard/**", "!$test"]

@@ -11,8 +11,8 @@ import (
 
 	"github.com/epochstore/epochstore/internal/admin"
 	"github.com/epochstore/epochstore/internal/config"
-	"github.com/epochstore/epochstore/internal/control/operator"
-	"github.com/epochstore/epochstore/internal/storage/disk"
+	"github.com/epochstore/epochstore/internal/operator"
+	"github.com/epochstore/epochstore/internal/pack/disk"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 

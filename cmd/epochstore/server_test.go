@@ -8,8 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/base/wait"
 	"github.com/epochstore/epochstore/internal/node"
-	"github.com/epochstore/epochstore/internal/scheduler/wait"
 )
 
 // slowNode is a stoppableNode whose shutdown phases take the given durations.

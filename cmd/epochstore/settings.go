@@ -7,7 +7,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/config"
 	"github.com/epochstore/epochstore/internal/control"
-	"github.com/epochstore/epochstore/internal/control/operator"
+	"github.com/epochstore/epochstore/internal/operator"
 )
 
 func newSettingsCommand() *cobra.Command {

@@ -8,7 +8,7 @@ import (
 	"github.com/tinylib/msgp/msgp"
 	"github.com/zeebo/xxh3"
 
-	"github.com/epochstore/epochstore/internal/codec"
+	"github.com/epochstore/epochstore/internal/base/codec"
 	"github.com/epochstore/epochstore/internal/object"
 )
 

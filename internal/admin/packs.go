@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/control"
-	"github.com/epochstore/epochstore/internal/maintenance/fragments"
+	"github.com/epochstore/epochstore/internal/pack/disk"
+	"github.com/epochstore/epochstore/internal/pack/fragments"
 	"github.com/epochstore/epochstore/internal/shard"
-	"github.com/epochstore/epochstore/internal/storage/disk"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 

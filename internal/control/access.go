@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/bucket/policy"
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/policy"
 )
 
 // ObjectOwnership is S3's name for the ownership controls of a bucket. Without any, it is

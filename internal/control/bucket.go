@@ -5,9 +5,9 @@ import (
 	"iter"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/lifecycle"
+	"github.com/epochstore/epochstore/internal/bucket/lifecycle"
+	"github.com/epochstore/epochstore/internal/bucket/policy"
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/policy"
 )
 
 // Bucket describes one incarnation of a bucket.

@@ -15,7 +15,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/storage/atomicfile"
-	"github.com/epochstore/epochstore/internal/tools/require"
+	"github.com/epochstore/epochstore/internal/testutil/require"
 )
 
 func requireEqualCatalogs(t rapid.TB, actual, expected *Configuration) {

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/release"
-	"github.com/epochstore/epochstore/internal/tools/knownbug"
-	"github.com/epochstore/epochstore/internal/tools/require"
+	"github.com/epochstore/epochstore/internal/testutil/knownbug"
+	"github.com/epochstore/epochstore/internal/testutil/require"
 )
 
 // reloadFromFirstFormat replaces the state by what this release reads if release 1.0.0 has stored it.

@@ -4,7 +4,7 @@ import (
 	"iter"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/lifecycle"
+	"github.com/epochstore/epochstore/internal/bucket/lifecycle"
 )
 
 // HasLifecycleRules reports whether any bucket has lifecycle rules.

@@ -14,7 +14,7 @@ import (
 	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
-	"github.com/epochstore/epochstore/internal/tools/require"
+	"github.com/epochstore/epochstore/internal/testutil/require"
 )
 
 // testReplica reloads its state machine from the table after every entry.

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/release"
-	"github.com/epochstore/epochstore/internal/tools/require"
+	"github.com/epochstore/epochstore/internal/testutil/require"
 )
 
 func startSeededReplica(t *testing.T, s *testState) *testReplica {

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/release"
-	"github.com/epochstore/epochstore/internal/tools/knownbug"
-	"github.com/epochstore/epochstore/internal/tools/require"
+	"github.com/epochstore/epochstore/internal/testutil/knownbug"
+	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 

@@ -5,7 +5,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/release"
-	"github.com/epochstore/epochstore/internal/tools/require"
+	"github.com/epochstore/epochstore/internal/testutil/require"
 )
 
 func TestStandbyGetsImpliedWatermarksUnlessItsShardsMayBeNew(t *testing.T) {

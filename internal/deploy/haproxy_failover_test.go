@@ -16,8 +16,8 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/config"
-	"github.com/epochstore/epochstore/internal/tools/knownbug"
-	"github.com/epochstore/epochstore/internal/tools/require"
+	"github.com/epochstore/epochstore/internal/testutil/knownbug"
+	"github.com/epochstore/epochstore/internal/testutil/require"
 )
 
 // holdServerReplacements send every request to the server "hold", as after a connection failure on each node.

@@ -16,8 +16,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/tools/knownbug"
-	"github.com/epochstore/epochstore/internal/tools/require"
+	"github.com/epochstore/epochstore/internal/testutil/knownbug"
+	"github.com/epochstore/epochstore/internal/testutil/require"
 )
 
 // startTLSNode starts a standby that calls beforeHandshake for each connection, and beforeResponse for each request.

@@ -19,7 +19,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/config"
-	"github.com/epochstore/epochstore/internal/tools/require"
+	"github.com/epochstore/epochstore/internal/testutil/require"
 )
 
 // reloadFixture is an HAProxy process in front of a primary and a standby node.

@@ -8,11 +8,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/pack"
+	"github.com/epochstore/epochstore/internal/pack/packstore"
+	"github.com/epochstore/epochstore/internal/pack/packwriter"
 	"github.com/epochstore/epochstore/internal/shard"
-	"github.com/epochstore/epochstore/internal/shard/packwriter"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
-	"github.com/epochstore/epochstore/internal/storage/pack"
-	"github.com/epochstore/epochstore/internal/storage/pack/packstore"
 )
 
 const (

@@ -3,9 +3,9 @@ package gateway
 import (
 	"context"
 
+	"github.com/epochstore/epochstore/internal/pack"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
-	"github.com/epochstore/epochstore/internal/storage/pack"
 )
 
 // readChunk returns the requested range of a chunk, in buffer unless it came with the

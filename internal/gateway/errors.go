@@ -5,10 +5,10 @@ import (
 	"fmt"
 
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/pack"
+	"github.com/epochstore/epochstore/internal/pack/packstore"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
-	"github.com/epochstore/epochstore/internal/storage/pack"
-	"github.com/epochstore/epochstore/internal/storage/pack/packstore"
 )
 
 // Errors that guarantee that the request had no effect. Compare with errors.Is.

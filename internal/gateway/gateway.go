@@ -16,10 +16,10 @@ import (
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/pack/packstore"
 	"github.com/epochstore/epochstore/internal/scheduler/stage"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
-	"github.com/epochstore/epochstore/internal/storage/pack/packstore"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/tools/require"
+	"github.com/epochstore/epochstore/internal/testutil/require"
 )
 
 // loadModel is an open-loop load on a node that completes no request during an initial stall.

@@ -4,10 +4,10 @@ import (
 	"context"
 	"errors"
 
+	"github.com/epochstore/epochstore/internal/pack"
+	"github.com/epochstore/epochstore/internal/pack/packstore"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
-	"github.com/epochstore/epochstore/internal/storage/pack"
-	"github.com/epochstore/epochstore/internal/storage/pack/packstore"
 )
 
 // readPeerCopy returns the other cluster's copy of the range packed, whose read failed with

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/tools/require"
+	"github.com/epochstore/epochstore/internal/testutil/require"
 )
 
 func TestStalledDownloadsAreBoundedAndStarveNoUpload(t *testing.T) {

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/bucket/lifecycle"
 	"github.com/epochstore/epochstore/internal/control"
-	"github.com/epochstore/epochstore/internal/lifecycle"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard"
 )

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/epochstore/epochstore/internal/pack/packwriter"
 	"github.com/epochstore/epochstore/internal/shard"
-	"github.com/epochstore/epochstore/internal/shard/packwriter"
 )
 
 // NewPackWriter returns a writer of the shard's packs for this term. Its commands run in the scheduler

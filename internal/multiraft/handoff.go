@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/scheduler/wait"
+	"github.com/epochstore/epochstore/internal/base/wait"
 )
 
 // HandOffLeadership prepares the host for Close, so that its groups need no election. It transfers every leadership to another

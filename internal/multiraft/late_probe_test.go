@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/tools/knownbug"
+	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 )
 
 // The probe arrives after the acknowledgements that followed it, as when those take the witness's relay.

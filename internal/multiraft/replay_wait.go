@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/scheduler/wait"
+	"github.com/epochstore/epochstore/internal/base/wait"
 )
 
 const replayPollInterval = 5 * time.Millisecond

@@ -10,7 +10,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
-	"github.com/epochstore/epochstore/internal/tools/require"
+	"github.com/epochstore/epochstore/internal/testutil/require"
 )
 
 func TestDamageIsRecordedWhenItsReaderFailsFirst(t *testing.T) {

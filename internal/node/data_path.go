@@ -6,10 +6,10 @@ import (
 
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/maintenance"
-	"github.com/epochstore/epochstore/internal/maintenance/packing"
+	"github.com/epochstore/epochstore/internal/pack/packing"
+	"github.com/epochstore/epochstore/internal/recovery/healing"
+	"github.com/epochstore/epochstore/internal/recovery/restore"
 	"github.com/epochstore/epochstore/internal/replication"
-	"github.com/epochstore/epochstore/internal/replication/healing"
-	"github.com/epochstore/epochstore/internal/replication/restore"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
 )
 

@@ -4,10 +4,10 @@ import (
 	"context"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/control/operator"
-	"github.com/epochstore/epochstore/internal/maintenance/packing"
 	"github.com/epochstore/epochstore/internal/network/transport"
-	"github.com/epochstore/epochstore/internal/storage/pack"
+	"github.com/epochstore/epochstore/internal/operator"
+	"github.com/epochstore/epochstore/internal/pack"
+	"github.com/epochstore/epochstore/internal/pack/packing"
 )
 
 func (n *Node) startPacking() error {

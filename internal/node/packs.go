@@ -2,11 +2,11 @@ package node
 
 import (
 	"github.com/epochstore/epochstore/internal/control"
-	"github.com/epochstore/epochstore/internal/control/operator"
-	"github.com/epochstore/epochstore/internal/maintenance/fragments"
 	"github.com/epochstore/epochstore/internal/network/transport"
+	"github.com/epochstore/epochstore/internal/operator"
+	"github.com/epochstore/epochstore/internal/pack/fragments"
+	"github.com/epochstore/epochstore/internal/pack/packstore"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
-	"github.com/epochstore/epochstore/internal/storage/pack/packstore"
 )
 
 // startPackStore opens the pack disks and serves them to the cluster. No disk can prevent the start.

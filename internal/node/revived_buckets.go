@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/base/wait"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/gateway"
-	"github.com/epochstore/epochstore/internal/scheduler/wait"
 )
 
 // startRevivedBucketDeletion makes the primary's control voters repeat the bucket deletions that a forced failover had missed.

@@ -8,8 +8,8 @@ import (
 
 	"pgregory.net/rapid"
 
-	"github.com/epochstore/epochstore/internal/codec"
-	"github.com/epochstore/epochstore/internal/tools/knownbug"
+	"github.com/epochstore/epochstore/internal/base/codec"
+	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 )
 
 var (

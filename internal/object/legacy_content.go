@@ -1,7 +1,7 @@
 package object
 
 import (
-	"github.com/epochstore/epochstore/internal/codec"
+	"github.com/epochstore/epochstore/internal/base/codec"
 )
 
 //msgp:tuple ContentWithoutSource

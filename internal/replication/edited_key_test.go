@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/tools/require"
+	"github.com/epochstore/epochstore/internal/testutil/require"
 )
 
 func (h *harness) hasNamedVersion(name string, id object.VersionID) bool {

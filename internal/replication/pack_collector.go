@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/pack"
+	"github.com/epochstore/epochstore/internal/pack/packstore"
+	"github.com/epochstore/epochstore/internal/pack/packwriter"
 	"github.com/epochstore/epochstore/internal/scheduler"
-	"github.com/epochstore/epochstore/internal/shard/packwriter"
-	"github.com/epochstore/epochstore/internal/storage/pack"
-	"github.com/epochstore/epochstore/internal/storage/pack/packstore"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard"
-	"github.com/epochstore/epochstore/internal/tools/knownbug"
-	"github.com/epochstore/epochstore/internal/tools/require"
+	"github.com/epochstore/epochstore/internal/testutil/knownbug"
+	"github.com/epochstore/epochstore/internal/testutil/require"
 )
 
 func TestRemovalHoldsACopyUntilALaterVersionHasShipped(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/tools/knownbug"
+	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 )
 
 func TestUrgentBodyShipsWhileSmallUploadsOverloadTheLink(t *testing.T) {

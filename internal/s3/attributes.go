@@ -6,9 +6,9 @@ import (
 
 	"github.com/valyala/fasthttp"
 
+	"github.com/epochstore/epochstore/internal/bucket/policy"
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/policy"
 	"github.com/epochstore/epochstore/internal/s3/s3error"
 )
 

@@ -4,11 +4,11 @@ import (
 	"context"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/bucket/lifecycle"
+	"github.com/epochstore/epochstore/internal/bucket/policy"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
-	"github.com/epochstore/epochstore/internal/lifecycle"
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/policy"
 )
 
 // Control is the part of *controlrpc.Client that a Server uses.

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/epochstore/epochstore/internal/bucket/policy"
 	"github.com/epochstore/epochstore/internal/gateway"
-	"github.com/epochstore/epochstore/internal/policy"
 	"github.com/epochstore/epochstore/internal/s3/s3error"
 	"github.com/epochstore/epochstore/internal/s3/s3xml"
 )

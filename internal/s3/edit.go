@@ -3,10 +3,10 @@ package s3
 import (
 	"strings"
 
+	"github.com/epochstore/epochstore/internal/bucket/policy"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/policy"
 )
 
 // authorizeEdit checks the permission and the conditional headers of a metadata edit,

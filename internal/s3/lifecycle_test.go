@@ -4,7 +4,7 @@ import (
 	"reflect"
 	"testing"
 
-	"github.com/epochstore/epochstore/internal/lifecycle"
+	"github.com/epochstore/epochstore/internal/bucket/lifecycle"
 	"github.com/epochstore/epochstore/internal/s3/s3error"
 	"github.com/epochstore/epochstore/internal/s3/s3xml"
 )

@@ -3,9 +3,9 @@ package s3
 import (
 	"strings"
 
+	"github.com/epochstore/epochstore/internal/bucket/policy"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/policy"
 	"github.com/epochstore/epochstore/internal/s3/checksum"
 	"github.com/epochstore/epochstore/internal/s3/s3error"
 )

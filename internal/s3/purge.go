@@ -1,8 +1,8 @@
 package s3
 
 import (
+	"github.com/epochstore/epochstore/internal/bucket/policy"
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/policy"
 )
 
 // purgePrefix serves DELETE /bucket/prefix?purge, an extension of S3. The

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/epochstore/epochstore/internal/storage/pack"
+	"github.com/epochstore/epochstore/internal/pack"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 

@@ -6,7 +6,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/release"
-	"github.com/epochstore/epochstore/internal/tools/knownbug"
+	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 )
 
 func TestDateOfCollectedObjectNeverValidatesAtAnyClockOffset(t *testing.T) {

@@ -3,7 +3,7 @@ package shard
 import (
 	"github.com/tinylib/msgp/msgp"
 
-	"github.com/epochstore/epochstore/internal/codec"
+	"github.com/epochstore/epochstore/internal/base/codec"
 	"github.com/epochstore/epochstore/internal/object"
 )
 

@@ -6,7 +6,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/release"
-	"github.com/epochstore/epochstore/internal/tools/knownbug"
+	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 )
 
 // startSiblingTest ships a public version, and returns its version too.

@@ -9,7 +9,7 @@ import (
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
-	"github.com/epochstore/epochstore/internal/tools/require"
+	"github.com/epochstore/epochstore/internal/testutil/require"
 )
 
 // checkCopyInheritsStableKeyEdit lets cluster a collect a revocation of epoch 2 and overwrite it, while a self-copy that inherits it is unshipped.

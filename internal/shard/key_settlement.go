@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/epochstore/epochstore/internal/codec"
+	"github.com/epochstore/epochstore/internal/base/codec"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )

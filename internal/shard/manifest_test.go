@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/epochstore/epochstore/internal/storage/pack"
-	"github.com/epochstore/epochstore/internal/tools/require"
+	"github.com/epochstore/epochstore/internal/pack"
+	"github.com/epochstore/epochstore/internal/testutil/require"
 )
 
 func TestTrimmedManifestReplacesTheOriginalAndEndsWithItsPack(t *testing.T) {

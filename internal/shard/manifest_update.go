@@ -3,7 +3,7 @@ package shard
 import (
 	"errors"
 
-	"github.com/epochstore/epochstore/internal/storage/pack"
+	"github.com/epochstore/epochstore/internal/pack"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/epochstore/epochstore/internal/storage/pack"
+	"github.com/epochstore/epochstore/internal/pack"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 

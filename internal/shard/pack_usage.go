@@ -1,6 +1,6 @@
 package shard
 
-import "github.com/epochstore/epochstore/internal/storage/pack"
+import "github.com/epochstore/epochstore/internal/pack"
 
 //msgp:vartuple PackUsage PackTotals
 //msgp:ignore packCounters

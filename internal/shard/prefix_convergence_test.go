@@ -10,7 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/tools/require"
+	"github.com/epochstore/epochstore/internal/testutil/require"
 )
 
 // The prefixes are nested, and one of them equals a key.

@@ -10,7 +10,7 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/storage/pack"
+	"github.com/epochstore/epochstore/internal/pack"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 

@@ -3,7 +3,7 @@ package shard
 import (
 	"slices"
 
-	"github.com/epochstore/epochstore/internal/codec"
+	"github.com/epochstore/epochstore/internal/base/codec"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )

@@ -135,7 +135,7 @@ func (p patch) requireSeededFailure(t *testing.T, testName, expectedOutput strin
 	const firstBatchSize, laterBatchSize, lastSeed = 2, 12, 302 // This suffices for a defect that shows in one seed of 20.
 	var output []byte
 	for seed, batchSize := 1, firstBatchSize; seed <= lastSeed; seed, batchSize = seed+batchSize, laterBatchSize {
-		output, _ = p.runGo(t, "test", "-vet=off", "-run", "^"+testName+"$", "./internal/tools/simulation",
+		output, _ = p.runGo(t, "test", "-vet=off", "-run", "^"+testName+"$", "./test/simulation",
 			"-first-seed", strconv.Itoa(seed), "-seed-count", strconv.Itoa(3*batchSize)) // The test runs a third of -seed-count.
 		if strings.Contains(string(output), "[build failed]") {
 			t.Fatalf("the patched product does not build:\n%.4000s", output)
@@ -156,7 +156,7 @@ func TestSimulationCatchesMissingFsync(t *testing.T) {
 	defect := patch{"internal/storage/segmentlog/writer.go", "err := w.syncFile();", "err := error(nil);"}
 	var output []byte
 	for seed := 1; seed <= lastSeed; seed += batchSize {
-		output, _ = defect.runGo(t, "test", "-vet=off", "-run", "^TestSeededFaults$", "./internal/tools/simulation",
+		output, _ = defect.runGo(t, "test", "-vet=off", "-run", "^TestSeededFaults$", "./test/simulation",
 			"-first-seed", strconv.Itoa(seed), "-seed-count", strconv.Itoa(batchSize))
 		if _, violations, found := strings.Cut(string(output), "violations in"); found {
 			t.Logf("seeds from %d have violations in%.600s", seed, violations)

@@ -19,12 +19,12 @@ func TestSimulatedDisastersCatchDefects(t *testing.T) {
 			"if false {",
 		}, "TestSeededForcedFailoverPastUnknownEpochs", "although cluster b has not shipped"},
 		"a restore ignores collected deletes": {patch{
-			"internal/replication/restore/restore.go",
+			"internal/recovery/restore/restore.go",
 			"len(collected.Deletes.Keys) > 0",
 			"false",
 		}, "TestSeededShardRestore", "the clusters differ"},
 		"a restore trusts its packs": {patch{
-			"internal/replication/restore/bodies.go",
+			"internal/recovery/restore/bodies.go",
 			"copier.ReplaceBodies(ctx, lost)",
 			"copier.ReplaceBodies(ctx, lost[:0])",
 		}, "TestRestoredShardServesOnlyOnceItHasItsBodies", "a request for a packed body failed"},
@@ -34,7 +34,7 @@ func TestSimulatedDisastersCatchDefects(t *testing.T) {
 				test.requireSeededFailure(t, test.testName, test.expectedOutput)
 				return
 			}
-			test.requireTestFailure(t, "./internal/tools/simulation", test.testName, test.expectedOutput)
+			test.requireTestFailure(t, "./test/simulation", test.testName, test.expectedOutput)
 		})
 	}
 }

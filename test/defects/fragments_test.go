@@ -12,7 +12,7 @@ func TestSimulationCatchesFragmentDefects(t *testing.T) {
 		testName, expectedOutput string
 	}{
 		"commit before the fragments are synced": {patch{
-			"internal/storage/disk/write.go",
+			"internal/pack/disk/write.go",
 			"err := file.SyncData();",
 			"err := error(nil);",
 		}, "TestAcknowledgedPackSurvivesPowerLoss", failedRequest},
@@ -22,13 +22,13 @@ func TestSimulationCatchesFragmentDefects(t *testing.T) {
 			"&& (!isHeld || true) &&",
 		}, "TestFragmentIsNoOrphanWhileItsCommitIsInFlight", failedRequest},
 		"repair ignores redundancy": {patch{
-			"internal/maintenance/fragments/repair.go",
+			"internal/pack/fragments/repair.go",
 			"cmp.Compare(x.spareCount, y.spareCount)",
 			"cmp.Compare(x.number, y.number)",
 		}, "TestPackWithFewestSpareFragmentsIsRepairedFirst", "without a spare fragment"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			test.requireTestFailure(t, "./internal/tools/simulation", test.testName, test.expectedOutput)
+			test.requireTestFailure(t, "./test/simulation", test.testName, test.expectedOutput)
 		})
 	}
 }

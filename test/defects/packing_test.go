@@ -14,12 +14,12 @@ func TestPackingDefectsAreCaught(t *testing.T) {
 			"internal/shard/relocation.go",
 			"stored.Version == r.Version && stored.Body.CRC == r.To.CRC && ",
 			"",
-		}, "./internal/tools/simulation", "TestOverwritesDuringPackingAreKept", "expected the latest body"},
+		}, "./test/simulation", "TestOverwritesDuringPackingAreKept", "expected the latest body"},
 		"a trimmed manifest leaves the original readable": {patch{
 			"internal/shard/manifest_update.go",
 			"usage.Manifest.Key = pack.Key{}",
 			"",
-		}, "./internal/tools/simulation", "TestCompactErasesDeletedObjects", "is not erased"},
+		}, "./test/simulation", "TestCompactErasesDeletedObjects", "is not erased"},
 		"a log copy is released for a degraded pack": {patch{
 			"internal/shard/relocation.go",
 			"!layout.IsComplete()",

@@ -12,16 +12,16 @@ func TestVirtualTimeTestsCatchDefectsOfLifecycleAndPolicies(t *testing.T) {
 	}{
 		"expiry while an epoch is undrained": {patch{
 			"internal/maintenance/lifecycle.go", "configuration.FindUndrainedKeys(bucket);", "(control.UndrainedKeys{});",
-		}, "./internal/tools/simulation", "TestLifecycleWaitsForTheDrain", "the unshipped upload has status 404"},
+		}, "./test/simulation", "TestLifecycleWaitsForTheDrain", "the unshipped upload has status 404"},
 		"unconditional expiry": {patch{
 			"internal/shard/expiry.go", "Condition: &expiry.Condition, ", "",
 		}, "./internal/maintenance", "TestExpirySparesWhatChangedAfterTheScan", "overwritten:marker"},
 		"a purge ignores a Deny on part of its prefix": {patch{
-			"internal/policy/policy.go", "matches = pattern.overlapsPrefix", "matches = pattern.matchesText",
-		}, "./internal/policy", "TestDenyOnPartOfPrefixApplies", "expected Deny"},
+			"internal/bucket/policy/policy.go", "matches = pattern.overlapsPrefix", "matches = pattern.matchesText",
+		}, "./internal/bucket/policy", "TestDenyOnPartOfPrefixApplies", "expected Deny"},
 		"an isolated node keeps its policies for good": {patch{
 			"internal/control/controlrpc/staleness.go", "now.Before(s.catalogExpiresAt)", "!s.catalogExpiresAt.IsZero()",
-		}, "./internal/tools/simulation", "TestIsolatedClusterStopsGrantingWhatAPolicyRevokes", "of the revoked key"},
+		}, "./test/simulation", "TestIsolatedClusterStopsGrantingWhatAPolicyRevokes", "of the revoked key"},
 	} {
 		t.Run(name, func(t *testing.T) { test.requireTestFailure(t, test.packagePath, test.testName, test.expectedOutput) })
 	}

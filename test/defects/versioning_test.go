@@ -66,14 +66,14 @@ func TestUnitTestsCatchDefectsOfVersioning(t *testing.T) {
 			"internal/shard/sweep.go", "makeRecordKey(prefix.MakeVersionPrefix()), ", "",
 		}, "./internal/shard", "TestSweepRemovesNamedVersions", "ends with versions"},
 		"a grant reaches the noncurrent versions that drain in": {
-			grantReachesNoncurrentVersions, "./internal/tools/keysearch", "TestReplay/a_grant_reaches_a_noncurrent_version", "violates privacy",
+			grantReachesNoncurrentVersions, "./test/keysearch", "TestReplay/a_grant_reaches_a_noncurrent_version", "violates privacy",
 		},
 		"a revocation spares the versions that drain in": {
-			keyEditOmitsACL, "./internal/tools/keysearch", "TestReplay/a_self-copy_misses_an_edit_of_its_removed_null_source", "violates privacy",
+			keyEditOmitsACL, "./test/keysearch", "TestReplay/a_self-copy_misses_an_edit_of_its_removed_null_source", "violates privacy",
 		},
 		"an edit misses a target beneath the version that it found": {patch{
 			"internal/shard/key_history.go", "!h.wasFoundRemoved(edit, stable)", "true",
-		}, "./internal/tools/keysearch", "TestSearch", "violates convergence"},
+		}, "./test/keysearch", "TestSearch", "violates convergence"},
 		"no fence after versioning is enabled": {patch{
 			"internal/gateway/versioning.go", "configuration.CatalogRevision-1", "0",
 		}, "./internal/gateway", "TestStaleNodeNeitherOverwritesNorHidesVersions", "expected"},

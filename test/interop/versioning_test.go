@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/testutil/testcluster"
 	"github.com/epochstore/epochstore/internal/tools/devcluster"
-	"github.com/epochstore/epochstore/internal/tools/testcluster"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 

@@ -12,8 +12,8 @@ import (
 
 	"github.com/minio/minio-go/v7"
 
+	"github.com/epochstore/epochstore/internal/testutil/testcluster"
 	"github.com/epochstore/epochstore/internal/tools/devcluster"
-	"github.com/epochstore/epochstore/internal/tools/testcluster"
 )
 
 // One key changes several times in each round trip of the link.

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/storage/compaction"
+	"github.com/epochstore/epochstore/internal/testutil/testcluster"
 	"github.com/epochstore/epochstore/internal/tools/devcluster"
-	"github.com/epochstore/epochstore/internal/tools/testcluster"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 

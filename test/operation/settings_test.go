@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/epochstore/epochstore/internal/testutil/testcluster"
 	"github.com/epochstore/epochstore/internal/tools/devcluster"
-	"github.com/epochstore/epochstore/internal/tools/testcluster"
 )
 
 func TestSettingsChangeOnlyTheNamedValueAndRefuseALowDrainRate(t *testing.T) {

@@ -10,8 +10,8 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
+	"github.com/epochstore/epochstore/internal/testutil/testcluster"
 	"github.com/epochstore/epochstore/internal/tools/devcluster"
-	"github.com/epochstore/epochstore/internal/tools/testcluster"
 )
 
 type issuedKey struct {

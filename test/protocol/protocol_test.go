@@ -3,8 +3,8 @@ package protocol
 import (
 	"testing"
 
+	"github.com/epochstore/epochstore/internal/testutil/testcluster"
 	"github.com/epochstore/epochstore/internal/tools/devcluster"
-	"github.com/epochstore/epochstore/internal/tools/testcluster"
 )
 
 // TestProtocol runs the checks that inject no fault. They share one deployment,

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/tools/testcluster"
+	"github.com/epochstore/epochstore/internal/testutil/testcluster"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 

@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/storage/disk"
+	"github.com/epochstore/epochstore/internal/pack/disk"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 

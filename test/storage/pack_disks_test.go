@@ -17,9 +17,9 @@ import (
 	"github.com/minio/minio-go/v7"
 
 	"github.com/epochstore/epochstore/internal/admin"
-	"github.com/epochstore/epochstore/internal/storage/disk"
+	"github.com/epochstore/epochstore/internal/pack/disk"
+	"github.com/epochstore/epochstore/internal/testutil/testcluster"
 	"github.com/epochstore/epochstore/internal/tools/devcluster"
-	"github.com/epochstore/epochstore/internal/tools/testcluster"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 

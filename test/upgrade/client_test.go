@@ -11,7 +11,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/signer"
 
 	"github.com/epochstore/epochstore/internal/config"
-	"github.com/epochstore/epochstore/internal/tools/require"
+	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 

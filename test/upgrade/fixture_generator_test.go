@@ -15,8 +15,8 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/config"
-	"github.com/epochstore/epochstore/internal/tools/require"
-	"github.com/epochstore/epochstore/internal/tools/testcluster"
+	"github.com/epochstore/epochstore/internal/testutil/require"
+	"github.com/epochstore/epochstore/internal/testutil/testcluster"
 )
 
 var releasedBinary = flag.String("released-binary", "", "`path` of the executable of a release, with which its subtest of TestGenerateFixture rewrites its fixture")

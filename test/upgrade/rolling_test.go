@@ -17,9 +17,9 @@ import (
 
 	"github.com/epochstore/epochstore/internal/admin"
 	"github.com/epochstore/epochstore/internal/release"
+	"github.com/epochstore/epochstore/internal/testutil/require"
+	"github.com/epochstore/epochstore/internal/testutil/testcluster"
 	"github.com/epochstore/epochstore/internal/tools/devcluster"
-	"github.com/epochstore/epochstore/internal/tools/require"
-	"github.com/epochstore/epochstore/internal/tools/testcluster"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 

@@ -7,7 +7,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/admin"
 	"github.com/epochstore/epochstore/internal/shard"
-	"github.com/epochstore/epochstore/internal/tools/testcluster"
+	"github.com/epochstore/epochstore/internal/testutil/testcluster"
 )
 
 // checkUsage requires the usage counters, which release 1.0.0 lacked, to cover every object.

@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/release"
+	"github.com/epochstore/epochstore/internal/testutil/testcluster"
 	"github.com/epochstore/epochstore/internal/tools/devcluster"
-	"github.com/epochstore/epochstore/internal/tools/testcluster"
 )
 
 // runVersionedScenario leaves what release 1.1.0 added to the stored formats: packs, versions,

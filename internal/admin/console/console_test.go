@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/admin/console"
-	"github.com/epochstore/epochstore/internal/network/transport/transporttest"
+	"github.com/epochstore/epochstore/internal/testutil/transporttest"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 

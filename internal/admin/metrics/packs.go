@@ -2,10 +2,10 @@ package metrics
 
 import (
 	"github.com/epochstore/epochstore/internal/admin"
-	"github.com/epochstore/epochstore/internal/maintenance/fragments"
-	"github.com/epochstore/epochstore/internal/maintenance/packing"
-	"github.com/epochstore/epochstore/internal/storage/disk"
-	"github.com/epochstore/epochstore/internal/storage/pack/packstore"
+	"github.com/epochstore/epochstore/internal/pack/disk"
+	"github.com/epochstore/epochstore/internal/pack/fragments"
+	"github.com/epochstore/epochstore/internal/pack/packing"
+	"github.com/epochstore/epochstore/internal/pack/packstore"
 )
 
 func collectDisks(out output, disks []disk.Status) {

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/base/wait"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/scheduler/wait"
 )
 
 // recoverLostBuckets submits the command that an earlier release stored when it adopted a forced failover.

@@ -3,7 +3,7 @@ package transport
 import (
 	"math/bits"
 
-	"github.com/epochstore/epochstore/internal/scheduler/freelist"
+	"github.com/epochstore/epochstore/internal/base/freelist"
 )
 
 // maxPrivateBufferSize is the largest queue buffer that an idle connection keeps.

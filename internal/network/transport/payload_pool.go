@@ -1,6 +1,6 @@
 package transport
 
-import "github.com/epochstore/epochstore/internal/scheduler/freelist"
+import "github.com/epochstore/epochstore/internal/base/freelist"
 
 // Payloads of bulk transfers are pooled. A drain or a download receives hundreds of megabytes a second, which
 // would otherwise multiply the garbage collections that users' requests wait for. Capacities are multiples of

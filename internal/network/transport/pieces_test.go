@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/network/transport"
-	"github.com/epochstore/epochstore/internal/network/transport/transporttest"
+	"github.com/epochstore/epochstore/internal/testutil/transporttest"
 )
 
 // lockstepPacer admits a piece of up to pieceSize bytes after the receipt of the previous one.

@@ -9,8 +9,8 @@ import (
 	"net"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/base/wait"
 	"github.com/epochstore/epochstore/internal/network/pki"
-	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 

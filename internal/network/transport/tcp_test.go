@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/network/transport"
-	"github.com/epochstore/epochstore/internal/network/transport/transporttest"
-	"github.com/epochstore/epochstore/internal/tools/require"
+	"github.com/epochstore/epochstore/internal/testutil/require"
+	"github.com/epochstore/epochstore/internal/testutil/transporttest"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 

@@ -3,7 +3,7 @@ package shardrpc
 import (
 	"context"
 
-	"github.com/epochstore/epochstore/internal/codec"
+	"github.com/epochstore/epochstore/internal/base/codec"
 	"github.com/epochstore/epochstore/internal/object"
 )
 

@@ -10,7 +10,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/network/transport"
-	"github.com/epochstore/epochstore/internal/network/transport/transporttest"
+	"github.com/epochstore/epochstore/internal/testutil/transporttest"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 

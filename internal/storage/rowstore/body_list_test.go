@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/pack"
 	"github.com/epochstore/epochstore/internal/storage/compaction"
-	"github.com/epochstore/epochstore/internal/storage/pack"
-	"github.com/epochstore/epochstore/internal/tools/require"
+	"github.com/epochstore/epochstore/internal/testutil/require"
 )
 
 func (r *replica) listLogBodies() map[string]Body {

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"testing"
 
-	"github.com/epochstore/epochstore/internal/tools/require"
+	"github.com/epochstore/epochstore/internal/testutil/require"
 )
 
 func TestBodyOfAnEditedRowIsServedAndReusedOnlyIfItIsTheSame(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/scheduler/wait"
+	"github.com/epochstore/epochstore/internal/base/wait"
 	"github.com/epochstore/epochstore/internal/storage/compaction"
 )
 

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/storage/compaction"
-	"github.com/epochstore/epochstore/internal/tools/require"
+	"github.com/epochstore/epochstore/internal/testutil/require"
 )
 
 var errLinkDown = errors.New("link is down")

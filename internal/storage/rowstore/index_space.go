@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/scheduler/wait"
+	"github.com/epochstore/epochstore/internal/base/wait"
 	"github.com/epochstore/epochstore/internal/storage/compaction"
 )
 

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/epochstore/epochstore/internal/tools/require"
+	"github.com/epochstore/epochstore/internal/testutil/require"
 )
 
 func TestReplicaReportsABodyThatItCouldNotServe(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"github.com/epochstore/epochstore/internal/storage/pack"
+	"github.com/epochstore/epochstore/internal/pack"
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
 	"github.com/epochstore/epochstore/internal/storage/snapshot"
 )

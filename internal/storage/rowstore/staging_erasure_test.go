@@ -3,7 +3,7 @@ package rowstore
 import (
 	"testing"
 
-	"github.com/epochstore/epochstore/internal/tools/require"
+	"github.com/epochstore/epochstore/internal/testutil/require"
 )
 
 func TestCompactLogDiscardsAbortedImportButNotRunningOne(t *testing.T) {

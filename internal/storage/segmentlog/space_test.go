@@ -7,8 +7,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/tools/faultinject"
-	"github.com/epochstore/epochstore/internal/tools/require"
 )
 
 func TestShortageFollowsFreeSpace(t *testing.T) {

@@ -3,7 +3,7 @@
 package snapshot
 
 import (
-	"github.com/epochstore/epochstore/internal/storage/pack"
+	"github.com/epochstore/epochstore/internal/pack"
 	"github.com/tinylib/msgp/msgp"
 )
 

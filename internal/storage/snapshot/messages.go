@@ -3,9 +3,9 @@
 package snapshot
 
 import (
-	"github.com/epochstore/epochstore/internal/codec"
+	"github.com/epochstore/epochstore/internal/base/codec"
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/storage/pack"
+	"github.com/epochstore/epochstore/internal/pack"
 )
 
 //go:generate go tool msgp -file messages.go -o codec_gen.go -io=false -tests=false -unexported

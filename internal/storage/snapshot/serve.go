@@ -3,7 +3,7 @@ package snapshot
 import (
 	"fmt"
 
-	"github.com/epochstore/epochstore/internal/codec"
+	"github.com/epochstore/epochstore/internal/base/codec"
 )
 
 const pageBytes = 512 << 10

@@ -13,8 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/epochstore/epochstore/internal/storage/atomicfile"
-	"github.com/epochstore/epochstore/internal/tools/disksearch"
-	"github.com/epochstore/epochstore/internal/tools/require"
+	"github.com/epochstore/epochstore/internal/testutil/disksearch"
+	"github.com/epochstore/epochstore/internal/testutil/require"
 )
 
 func TestEraseLeavesNoDeletedKeyOrValueInAnyFile(t *testing.T) {

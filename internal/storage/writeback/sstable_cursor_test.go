@@ -11,7 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"pgregory.net/rapid"
 
-	"github.com/epochstore/epochstore/internal/tools/require"
+	"github.com/epochstore/epochstore/internal/testutil/require"
 )
 
 // readRows closes iterator and returns its rows.

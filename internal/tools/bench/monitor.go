@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/admin"
+	"github.com/epochstore/epochstore/internal/base/wait"
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 

@@ -11,7 +11,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/scheduler/wait"
+	"github.com/epochstore/epochstore/internal/base/wait"
 	"github.com/epochstore/epochstore/internal/tools/latency"
 	"github.com/epochstore/epochstore/internal/topology"
 )

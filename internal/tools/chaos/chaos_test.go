@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/testutil/testcluster"
 	"github.com/epochstore/epochstore/internal/tools/chaos"
-	"github.com/epochstore/epochstore/internal/tools/testcluster"
 )
 
 func runChaos(t *testing.T, options chaos.Options) chaos.Result {

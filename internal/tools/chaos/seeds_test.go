@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/epochstore/epochstore/internal/testutil/testcluster"
 	"github.com/epochstore/epochstore/internal/tools/chaos"
-	"github.com/epochstore/epochstore/internal/tools/testcluster"
 )
 
 func TestSeededRunsPass(t *testing.T) {

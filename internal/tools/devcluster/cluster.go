@@ -16,9 +16,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/base/wait"
 	"github.com/epochstore/epochstore/internal/config"
 	"github.com/epochstore/epochstore/internal/network/pki"
-	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/tools/faultinject"
 	"github.com/epochstore/epochstore/internal/topology"
 )

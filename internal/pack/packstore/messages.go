@@ -1,0 +1,118 @@
+package packstore
+
+import (
+	"time"
+
+	"github.com/epochstore/epochstore/internal/network/transport"
+	"github.com/epochstore/epochstore/internal/pack"
+	"github.com/epochstore/epochstore/internal/pack/disk"
+	"github.com/epochstore/epochstore/internal/scheduler"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+//go:generate go tool msgp -file messages.go -o codec_gen.go -io=false -tests=false -unexported
+//msgp:limit arrays:65536
+//msgp:replace topology.DiskID with:uint64
+//msgp:replace topology.NodeID with:uint32
+//msgp:replace scheduler.Class with:uint8
+//msgp:vartuple writeRequest repairRequest candidate pieceHeader streamProgress readRequest deleteRequest nodeReport diskReport
+
+const (
+	// methodWrite opens a stream. Its reply is a diskReport, sent when the fragment is durable.
+	methodWrite transport.Method = 600 + iota
+	// methodAppend carries a pieceHeader and a piece. It is answered on receipt.
+	methodAppend
+	methodAbort // Carries a pieceHeader.
+	methodRead  // Its reply is the range, and then serviceTimeSize bytes.
+	methodDelete
+	methodReport   // Its reply is a nodeReport.
+	methodRepair   // Its reply is a pack.Layout.
+	methodProgress // Carries a pieceHeader. Its reply is a streamProgress.
+)
+
+// serviceTimeSize is the size of the little-endian nanoseconds that a read has spent at its disk.
+const serviceTimeSize = 8
+
+type writeRequest struct {
+	Stream   uint64 // Random.
+	Class    scheduler.Class
+	Fragment pack.FragmentID
+	Size     int64
+	Disk     topology.DiskID // Zero lets the node choose.
+
+	MayUseReserve  bool
+	DamagedOffsets []int64 // See disk.Disk.Write.
+	KeepsHeadroom  bool    // See disk.Allocation.
+}
+
+// repairRequest holds the arguments of Store.Repair.
+type repairRequest struct {
+	Class       scheduler.Class
+	Layout      pack.Layout
+	Reservation uint64
+	Indexes     []int // See Plan.
+	Spares      []candidate
+	Holders     [][]candidate // See placement.
+
+	KeepsHeadroom bool // See Plan.
+}
+
+// candidate is a node that may receive a fragment.
+type candidate struct {
+	node    topology.NodeID
+	domain  string
+	disk    topology.DiskID // Zero lets the node choose.
+	sortKey float64
+
+	mayUseReserve bool
+	keepsHeadroom bool
+}
+
+type pieceHeader struct {
+	Stream uint64
+	Offset int64
+}
+
+type streamProgress struct {
+	BufferedBytes    int           // Received, and not yet taken by the disk.
+	RemainingTimeout time.Duration // Until the disk has taken no piece for streamTimeout.
+}
+
+type readRequest struct {
+	Class    scheduler.Class
+	Disk     topology.DiskID
+	Fragment pack.FragmentID
+	Offset   int64
+	Size     int
+}
+
+type deleteRequest struct {
+	Disk     topology.DiskID
+	Fragment pack.FragmentID
+}
+
+// nodeReport lists the disks of a node that are neither missing nor failed.
+type nodeReport struct {
+	Disks []diskReport
+}
+
+type diskReport struct {
+	ID             topology.DiskID
+	Directory      string
+	IsRetiring     bool
+	TotalBytes     uint64
+	AvailableBytes uint64
+
+	InventoryGeneration uint64 // See disk.Status.
+}
+
+// selectLane returns the lane for a transfer of size bytes.
+func selectLane(class scheduler.Class, size int) transport.Lane {
+	switch {
+	case class != scheduler.ClassUser:
+		return transport.LaneBackground
+	case size > disk.PieceSize:
+		return transport.LaneBulk
+	}
+	return transport.LaneRequest
+}

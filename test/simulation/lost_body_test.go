@@ -1,0 +1,175 @@
+package simulation
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/node"
+	"github.com/epochstore/epochstore/internal/testutil/knownbug"
+	"github.com/epochstore/epochstore/internal/testutil/require"
+	"github.com/epochstore/epochstore/internal/tools/s3client"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// putLostBodies uploads count objects to cluster a, and damages their bodies on every replica. The link must be cut.
+func (f bucketFixture) putLostBodies(count int) {
+	body, nodes := []byte("a body that every replica loses"), f.listMachines(topology.ClusterA)
+	restartNodes := func(whileStopped func(*machine)) {
+		for _, m := range nodes {
+			require.NoError(f.t, m.process.node.Close())
+			m.stop(100)
+			whileStopped(m)
+		}
+		f.startStoppedMachines()
+		time.Sleep(pastLease)
+	}
+	require.Value(f.operator.Submit(f.t.Context(), control.ChangeSettings{AutomaticFailover: new(false)}))
+	f.config.PackAgeSeconds = 10 // The bodies stay in the log until they are damaged.
+	restartNodes(func(*machine) {})
+	for index := range count {
+		f.putResource(fmt.Sprint("lost", index), "", string(body))
+	}
+	time.Sleep(time.Second)
+	f.config.PackAgeSeconds = 1
+	restartNodes(func(m *machine) {
+		for _, path := range m.listFiles(node.LogDirectory, ".log") {
+			data := require.Value(m.disk.UnsafeGetFileDataBuffer(path))
+			for offset := bytes.Index(data, body); offset >= 0; offset = bytes.Index(data, body) {
+				data[offset] ^= 0xff
+			}
+		}
+	})
+}
+
+func TestLostBodiesDoNotStallThePackingOfOthers(t *testing.T) {
+	runBucketTest(t, func(f bucketFixture) {
+		const bodySize = 8 << 10
+		f.cutRoutes(isBetweenClusters)
+		f.putLostBodies(40)
+		f.putResource("intact", "", string(make([]byte, bodySize)))
+		time.Sleep(30 * time.Second)
+		if packs := require.Value(f.admin.GetStatus(f.t.Context())).Clusters[topology.ClusterA].Packs; packs.LiveBytes != bodySize {
+			f.t.Errorf("packs hold %d live bytes, expected the %d of the intact body", packs.LiveBytes, bodySize)
+		}
+	})
+}
+
+func TestLostBodyDoesNotBlockTheDeletionOfAnotherBucket(t *testing.T) {
+	runBucketTest(t, func(f bucketFixture) {
+		f.requireBucketStatus(topology.ClusterA, http.MethodPut, "empty", http.StatusOK)
+		heal := f.cutRoutes(isBetweenClusters)
+		f.putLostBodies(1)
+		require.Value(f.operator.Failover(f.t.Context(), topology.ClusterB))
+		heal()
+		time.Sleep(30 * time.Second)
+		f.requireBucketStatus(topology.ClusterB, http.MethodDelete, "empty", http.StatusNoContent)
+		f.requireBucketStatus(topology.ClusterB, http.MethodDelete, "simulation", http.StatusServiceUnavailable)
+		f.requireUndrainedEpoch()
+	})
+}
+
+func TestLostBodyDoesNotBlockTheExpiryOfAnotherKey(t *testing.T) {
+	runBucketTest(t, func(f bucketFixture) {
+		f.putResource("lost0", "", "old")
+		f.putResource("expired", "", "old")
+		f.waitForEmptyBacklogs()
+		f.requireObjectStatus("expired", http.StatusOK, "the replicated object")
+		heal := f.cutRoutes(isBetweenClusters)
+		f.putLostBodies(1)
+		require.Value(f.operator.Failover(f.t.Context(), topology.ClusterB))
+		f.setLifecycleRule("<Filter/><Expiration><Date>1999-01-01T00:00:00Z</Date></Expiration>")
+		heal()
+		time.Sleep(30 * time.Second)
+		f.requireObjectStatus("expired", http.StatusNotFound, "the expired object")
+		f.requireStatus(topology.ClusterB, s3client.Request{Method: http.MethodHead, Key: "lost0"}, http.StatusOK, "the key of the lost body")
+		f.requireUndrainedEpoch()
+	})
+}
+
+// forceFailoverWithLostBody forces cluster b after a restart on disks, which requests a complete copy.
+// Cluster a then returns with one lost body, at which that copy stalls.
+func (f bucketFixture) forceFailoverWithLostBody(disks clusterDisks, beforeReturn func()) {
+	heal := f.cutRoutes(isBetweenClusters)
+	f.putLostBodies(1)
+	f.stopSites(topology.ClusterA, topology.Witness)
+	f.restartMachines(topology.ClusterB, disks)
+	f.forceFailover(topology.ClusterB)
+	beforeReturn()
+	heal()
+	f.startStoppedMachines()
+	time.Sleep(30 * time.Second)
+	f.requireUndrainedEpoch()
+}
+
+func TestLostBodyInACompleteCopyBlocksOnlyItsOwnKey(t *testing.T) {
+	runBucketTest(t, func(f bucketFixture) {
+		f.requireBucketStatus(topology.ClusterA, http.MethodPut, "empty", http.StatusOK)
+		f.putResource("lost0", "", "old")
+		f.putResource("expired", "", "old")
+		f.waitForEmptyBacklogs()
+		time.Sleep(pastLease)
+		f.forceFailoverWithLostBody(f.copyDisks(topology.ClusterB), func() {
+			f.setLifecycleRule("<Filter/><Expiration><Date>1999-01-01T00:00:00Z</Date></Expiration>")
+		})
+		f.requireBucketStatus(topology.ClusterB, http.MethodDelete, "empty", http.StatusNoContent)
+		f.requireObjectStatus("expired", http.StatusNotFound, "the expired object")
+		f.requireStatus(topology.ClusterB, s3client.Request{Method: http.MethodHead, Key: "lost0"}, http.StatusOK, "the key of the lost body")
+	})
+}
+
+// Cluster b is forced on a backup with a version of "key" that cluster a has since deleted, and whose tombstone it has collected.
+func TestLostBodyInACompleteCopyDoesNotBlockVersionedExpiry(t *testing.T) {
+	runBucketTest(t, func(f bucketFixture) {
+		f.putResource("", "versioning=", "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")
+		putVersion := func(key string) (query string) {
+			response := f.requireStatus(topology.ClusterA, s3client.Request{Method: http.MethodPut, Key: key, Body: []byte("content")}, http.StatusOK, "a PUT")
+			return "versionId=" + string(response.Header.Peek("x-amz-version-id"))
+		}
+		current, stale, due := putVersion("key"), putVersion("key"), putVersion("due")
+		putVersion("due")
+		f.waitForEmptyBacklogs()
+		time.Sleep(pastLease)
+		backup := f.copyDisks(topology.ClusterB)
+		f.requireStatus(topology.ClusterA, s3client.Request{Method: http.MethodDelete, Key: "key", Query: stale}, http.StatusNoContent, "a DELETE")
+		f.waitForEmptyBacklogs()
+		require.Value(f.operator.Compact(f.t.Context()))
+		f.forceFailoverWithLostBody(backup, func() {
+			f.setLifecycleRule("<Filter/><NoncurrentVersionExpiration><NoncurrentDays>1</NoncurrentDays></NoncurrentVersionExpiration>")
+		})
+		for _, offset := range []time.Duration{72 * time.Hour, 0} {
+			for _, m := range f.machines {
+				m.clockOffset.Store(int64(offset))
+			}
+			time.Sleep(expiryTimeout)
+		}
+		f.requireStatus(topology.ClusterB, s3client.Request{Method: http.MethodGet, Key: "key", Query: current}, http.StatusOK, "the version beneath the stale one")
+
+		listing := f.requireStatus(topology.ClusterB, s3client.Request{Method: http.MethodGet, Query: "prefix=due&versions="}, http.StatusOK, "the listing")
+		var violation error
+		if bytes.Contains(listing.Body, []byte(due[len("versionId="):])) {
+			violation = fmt.Errorf("%s of the key \"due\" has not expired", due)
+		}
+		knownbug.ExpectFailure(f.t, "drain-K21-versioned", violation)
+	})
+}
+
+func TestLostBodyDoesNotKeepAnotherBucketRevived(t *testing.T) {
+	runBucketTest(t, func(f bucketFixture) {
+		f.requireBucketStatus(topology.ClusterA, http.MethodPut, "revived", http.StatusOK)
+		require.Value(f.operator.Submit(f.t.Context(), control.ChangeSettings{AutomaticFailover: new(false)}))
+		heal, startSites := f.forceFailoverPast(func() {
+			f.requireBucketStatus(topology.ClusterA, http.MethodDelete, "revived", http.StatusNoContent)
+			f.putLostBodies(1)
+		})
+		f.requireBucketStatus(topology.ClusterB, http.MethodHead, "revived", http.StatusOK)
+		heal()
+		startSites()
+		time.Sleep(30 * time.Second)
+		f.requireUndrainedEpoch()
+		f.requireBucketStatus(topology.ClusterB, http.MethodHead, "revived", http.StatusNotFound)
+	})
+}

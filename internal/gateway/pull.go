@@ -13,6 +13,7 @@ import (
 type PullRecorder struct {
 	results  atomic.Uint32
 	pending  atomic.Pointer[pendingRead] // The latest.
+	settled  atomic.Pointer[settledRead] // The latest.
 	unpulled atomic.Pointer[object.Record]
 }
 

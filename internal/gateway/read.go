@@ -184,7 +184,9 @@ func (g *Gateway) locateObject(ctx context.Context, bucket Bucket, name string, 
 	err := g.runRead(ctx, bucket, func(cluster topology.Site) (revision uint64, err error) {
 		key := bucket.makeVersionKey(name, id)
 		address = g.findAddress(cluster, key)
+		configuration := g.control.GetConfiguration() // A drain that ends after the read settles nothing that it returned.
 		reply, err = g.router.ReadObject(ctx, address, key, maxBodySize)
+		bucket.recordSettledEpoch(configuration, key, &reply)
 		bucket.recordPull(reply.Pull)
 		bucket.recordPending(key, reply.Pending)
 		bucket.recordUnpulled(reply.Unpulled)

@@ -30,12 +30,14 @@ const (
 	// VersionKeyUnits is the first that merges the versions, markers and edits of a key as one unit,
 	// and the control states of both clusters after a forced failover.
 	VersionKeyUnits
+	// VersionSettledKeys is the first in which a request on a key that an undrained epoch may change follows other rules than one on a settled key.
+	VersionSettledKeys
 )
 
 // The range of cluster versions under which this build proposes commands.
 const (
 	MinClusterVersion = VersionExtensible
-	MaxClusterVersion = VersionKeyUnits
+	MaxClusterVersion = VersionSettledKeys
 )
 
 // VersionedCommand is a shard or control command that an older release could not apply, or would apply differently.

@@ -112,6 +112,9 @@ func (w *worker) isPeerAvailable() bool {
 	return w.peers.isAvailable(w.ID, w.options.GetConfiguration().Clusters[w.cluster.GetPeer()].Placement[w.ID])
 }
 
+// GetEpoch implements shardrpc.Puller.
+func (p *puller) GetEpoch() object.Epoch { return p.epoch }
+
 // ShouldPull implements shardrpc.Puller.
 func (p *puller) ShouldPull(key object.Key) bool {
 	return (p.keys.contains(key) || p.worker.Shard.MayHavePending()) && p.worker.peers.hasReturned(p.worker.ID)

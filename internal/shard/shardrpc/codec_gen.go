@@ -446,8 +446,8 @@ func (z *ListQuery) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ObjectReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, z.Revision)
 	if z.Record == nil {
 		o = msgp.AppendNil(o)
@@ -486,6 +486,7 @@ func (z *ObjectReply) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint32(o, uint32(z.SettledEpoch))
 	return
 }
 
@@ -594,6 +595,18 @@ func (z *ObjectReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SettledEpoch")
+				return
+			}
+			z.SettledEpoch = object.Epoch(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -630,6 +643,7 @@ func (z *ObjectReply) Msgsize() (s int) {
 	} else {
 		s += z.Unpulled.Msgsize()
 	}
+	s += msgp.Uint32Size
 	return
 }
 

@@ -65,6 +65,7 @@ func (s *Server) handleReadObject(request Request) error {
 	if isWaiting, err := s.startPullForRead(&request, input.Key); isWaiting || err != nil {
 		return err
 	}
+	settledEpoch := s.findSettledEpoch(&request, input.Key)
 	pending, err := request.findPending(input.Key)
 	if err != nil {
 		return err
@@ -75,7 +76,10 @@ func (s *Server) handleReadObject(request Request) error {
 	if err != nil {
 		return err
 	}
-	header := codec.Encode(&ObjectReply{Revision: request.Shard.GetRevision(), Record: record, Packed: packed, Pull: request.pull, Pending: pending, Unpulled: request.unpulled})
+	header := codec.Encode(&ObjectReply{
+		Revision: request.Shard.GetRevision(), Record: record, Packed: packed,
+		Pull: request.pull, Pending: pending, Unpulled: request.unpulled, SettledEpoch: settledEpoch,
+	})
 	if !s.isForwarded(request.From) || record == nil && !input.Key.IsCurrentVersion() {
 		return request.replyWithBody(header, body)
 	}

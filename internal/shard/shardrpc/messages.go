@@ -47,7 +47,9 @@ type ObjectReply struct {
 	Pull     PullResult
 	Pending  *object.Record // The result of shard.Shard.FindPending.
 	Unpulled *object.Record // The record before the pull, if the read waited for one.
-	Body     []byte         `msg:"-"` // The inline body, which follows the message.
+	// SettledEpoch is the result of the SettlementLookup before Record was read. It is zero from a release before release.VersionSettledKeys.
+	SettledEpoch object.Epoch
+	Body         []byte `msg:"-"` // The inline body, which follows the message.
 	// Payload holds Body. The receiver may pass it to transport.ReleasePayload.
 	Payload []byte `msg:"-"`
 }

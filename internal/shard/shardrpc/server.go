@@ -43,17 +43,18 @@ type ServerOptions struct {
 
 // Server answers the requests that Routers send to this node's shards.
 type Server struct {
-	transport     *transport.Transport
-	host          *multiraft.Host
-	readWorkers   *workerPool
-	bulkWorkers   *workerPool
-	listWorkers   *workerPool
-	uploads       uploadBacklogs
-	admitUpload   func(id topology.ShardID, byteCount int) bool
-	pullerLookup  atomic.Pointer[PullerLookup]
-	writeHandlers map[transport.Method]func(Request)
-	scheduler     *scheduler.Scheduler
-	clock         *wallClock
+	transport        *transport.Transport
+	host             *multiraft.Host
+	readWorkers      *workerPool
+	bulkWorkers      *workerPool
+	listWorkers      *workerPool
+	uploads          uploadBacklogs
+	admitUpload      func(id topology.ShardID, byteCount int) bool
+	pullerLookup     atomic.Pointer[PullerLookup]
+	settlementLookup atomic.Pointer[SettlementLookup]
+	writeHandlers    map[transport.Method]func(Request)
+	scheduler        *scheduler.Scheduler
+	clock            *wallClock
 
 	localReadMutex sync.RWMutex // Held for reading by each local read; guards isClosed.
 	isClosed       bool
@@ -116,10 +117,11 @@ type Request struct {
 	clock       *wallClock
 	incarnation uint32 // Of the shardReference.
 	// readTerm is the term in which a read was admitted, or zero for another request.
-	readTerm   uint64
-	receivedAt time.Time
-	pull       PullResult
-	unpulled   *object.Record // See ObjectReply.
+	readTerm    uint64
+	receivedAt  time.Time
+	pull        PullResult
+	pulledEpoch object.Epoch   // The result of Puller.GetEpoch, if pull is PullMerged.
+	unpulled    *object.Record // See ObjectReply.
 }
 
 // Reply answers the request. It may run on any goroutine and never blocks.

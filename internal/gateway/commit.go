@@ -150,6 +150,7 @@ func (g *Gateway) sendWrite(ctx context.Context, bucket Bucket, id topology.Shar
 	address := shardrpc.Address{Cluster: topology.GetOwner(epoch), Shard: id}
 	write.setVersioning(configuration, current.Versioning)
 	lease := Lease{Epoch: epoch, Undrained: configuration.HasUndrainedEpoch()}
+	write.IsKeyUnsettled = bucket.isKeyUnsettled(configuration, write.Key.GetObjectKey().Name, epoch)
 	if err := write.setEditRules(lease); err != nil {
 		return WriteResult{}, err
 	}

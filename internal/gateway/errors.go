@@ -36,6 +36,8 @@ var (
 	ErrNotPrimary = errors.New("this cluster does not accept writes")
 	// ErrUndrained refuses DeleteBucket while an older epoch may have unshipped changes to the bucket.
 	ErrUndrained = errors.New("an older epoch has not drained")
+	// ErrKeyUnsettled refuses a request that is safe only once no undrained epoch can change its key. Wrap it to add the reason.
+	ErrKeyUnsettled = errors.New("the other cluster may hold changes that have not drained")
 	// ErrOverloaded reports that admission control refused the request.
 	ErrOverloaded = errors.New("the node is overloaded")
 	// ErrDiskFull refuses a write. Smaller writes, deletes and reads may still work.
@@ -97,6 +99,8 @@ func convertStatus(status shard.WriteStatus) error {
 		return ErrNoSuchUpload
 	case shard.StatusInvalidPart:
 		return ErrInvalidPart
+	case shard.StatusKeyUnsettled:
+		return ErrKeyUnsettled
 	case shard.StatusMissingChunks:
 		return fmt.Errorf("%w: the staged chunks of the body expired", ErrUnavailable)
 	}

@@ -3,6 +3,7 @@ package gateway
 import (
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
 )
 
@@ -24,6 +25,14 @@ func (r *PullRecorder) GetSettledEpoch(bucket Bucket, name string) object.Epoch 
 		}
 	}
 	return 0
+}
+
+// isKeyUnsettled reports whether the rules for an unsettled key apply to a request on the named object that takes effect in epoch.
+func (b Bucket) isKeyUnsettled(configuration *control.Configuration, name string, epoch object.Epoch) bool {
+	if configuration.ClusterVersion < release.VersionSettledKeys || !configuration.HasUndrainedEpoch() {
+		return false
+	}
+	return b.Pulls == nil || b.Pulls.GetSettledEpoch(b, name) < epoch
 }
 
 // recordSettledEpoch stores the evidence of a read of key for GetSettledEpoch. configuration must precede the read.

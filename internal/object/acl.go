@@ -3,6 +3,7 @@ package object
 import (
 	"cmp"
 	"maps"
+	"slices"
 
 	"github.com/tinylib/msgp/msgp"
 )
@@ -18,6 +19,9 @@ type ACL struct {
 	Delegation *Delegation
 	// Origin is zero unless a self-copy has inherited Grants. It is then the version of the write that set them, and Delegation is nil.
 	Origin Version
+	// ResetGrants is empty unless a self-copy of an unsettled key has made the object private. It then has
+	// the grants that the copy removed, which give no access. It is immutable, and needs cluster version 4.
+	ResetGrants Grants
 }
 
 // GetOrigin returns the version of the write that set the grants of a.
@@ -69,6 +73,17 @@ func (g Grants) Restates(current Grants, owner UserID) bool {
 	return len(requested) > 0 && maps.Equal(requested, current.CollectPermissions(owner))
 }
 
+// IsShared reports whether g gives anyone but owner a permission.
+func (g Grants) IsShared(owner UserID) bool {
+	return slices.ContainsFunc(g, func(grant Grant) bool { return grant.Grantee != owner })
+}
+
+// IsSubsetOf reports whether limit gives every permission that g gives to anyone but owner.
+func (g Grants) IsSubsetOf(limit Grants, owner UserID) bool {
+	allowed := limit.CollectPermissions(owner)
+	return !slices.ContainsFunc(g, func(grant Grant) bool { return grant.Grantee != owner && grant.Permission&^allowed[grant.Grantee] != 0 })
+}
+
 // IntersectGrants returns the permissions of grants that limit gives to the same grantees.
 func IntersectGrants(grants, limit Grants) Grants {
 	var common Grants
@@ -98,33 +113,47 @@ const (
 	plainACLLength     = 2
 	delegatedACLLength = 3
 	inheritedACLLength = 4
+	resetACLLength     = 5
 )
+
+func (a *ACL) getEncodedLength() uint32 {
+	switch {
+	case len(a.ResetGrants) > 0:
+		return resetACLLength
+	case a.Delegation != nil:
+		return delegatedACLLength
+	case a.Origin != Version{}:
+		return inheritedACLLength
+	}
+	return plainACLLength
+}
 
 // MarshalMsg implements msgp.Marshaler.
 func (a *ACL) MarshalMsg(data []byte) (_ []byte, err error) {
-	length := uint32(plainACLLength)
-	if a.Delegation != nil {
-		length = delegatedACLLength
-	} else if a.Origin != (Version{}) {
-		length = inheritedACLLength
-	}
+	length := a.getEncodedLength()
 	data, err = a.Version.MarshalMsg(msgp.AppendArrayHeader(data, length))
 	if err == nil {
 		data, err = a.Grants.MarshalMsg(data)
 	}
 	if err == nil && a.Delegation != nil {
 		data, err = a.Delegation.MarshalMsg(data)
-	} else if err == nil && length == inheritedACLLength {
-		data, err = a.Origin.MarshalMsg(msgp.AppendNil(data))
+	} else if err == nil && length > delegatedACLLength {
+		data = msgp.AppendNil(data)
+	}
+	if err == nil && length >= inheritedACLLength {
+		data, err = a.Origin.MarshalMsg(data)
+	}
+	if err == nil && length == resetACLLength {
+		data, err = a.ResetGrants.MarshalMsg(data)
 	}
 	return data, err
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler. It reuses the memory of Grants.
 func (a *ACL) UnmarshalMsg(data []byte) ([]byte, error) {
-	a.Delegation, a.Origin = nil, Version{}
+	a.Delegation, a.Origin, a.ResetGrants = nil, Version{}, nil
 	length, data, err := msgp.ReadArrayHeaderBytes(data)
-	if err == nil && (length < plainACLLength || length > inheritedACLLength) {
+	if err == nil && (length < plainACLLength || length > resetACLLength) {
 		err = msgp.ArrayError{Wanted: plainACLLength, Got: length}
 	}
 	if err == nil {
@@ -133,20 +162,24 @@ func (a *ACL) UnmarshalMsg(data []byte) ([]byte, error) {
 	if err == nil {
 		data, err = a.Grants.UnmarshalMsg(data)
 	}
-	if err == nil && length == delegatedACLLength {
+	if err == nil && length > delegatedACLLength && msgp.IsNil(data) {
+		data, err = msgp.ReadNilBytes(data)
+	} else if err == nil && length >= delegatedACLLength {
 		a.Delegation = new(Delegation)
 		data, err = a.Delegation.UnmarshalMsg(data)
-	} else if err == nil && length == inheritedACLLength {
-		if data, err = msgp.ReadNilBytes(data); err == nil {
-			data, err = a.Origin.UnmarshalMsg(data)
-		}
+	}
+	if err == nil && length >= inheritedACLLength {
+		data, err = a.Origin.UnmarshalMsg(data)
+	}
+	if err == nil && length == resetACLLength {
+		data, err = a.ResetGrants.UnmarshalMsg(data)
 	}
 	return data, err
 }
 
 // Msgsize implements msgp.Sizer.
 func (a *ACL) Msgsize() int {
-	size := 1 + msgp.NilSize + a.Version.Msgsize() + a.Origin.Msgsize() + a.Grants.Msgsize()
+	size := 1 + msgp.NilSize + a.Version.Msgsize() + a.Origin.Msgsize() + a.Grants.Msgsize() + a.ResetGrants.Msgsize()
 	if a.Delegation != nil {
 		size += a.Delegation.Msgsize()
 	}

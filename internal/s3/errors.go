@@ -38,6 +38,7 @@ var errorCodes = []struct {
 	{gateway.ErrBodyTooLarge, s3error.EntityTooLarge},
 	{gateway.ErrIncompleteBody, s3error.IncompleteBody},
 	{gateway.ErrRecordChanged, s3error.SlowDown},
+	{gateway.ErrKeyUnsettled, s3error.SlowDown},
 	{gateway.ErrOverloaded, s3error.SlowDown},
 	{gateway.ErrDiskFull, s3error.InsufficientStorage},
 	{gateway.ErrBucketChanged, s3error.ServiceUnavailable},

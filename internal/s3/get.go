@@ -179,7 +179,7 @@ func (r *request) addLastModifiedHeader(modifiedAt int64) {
 }
 
 func (r *request) addStoredHeaders(stored []object.Pair) {
-	r.http.SetContentType(defaultContentType)
+	r.http.SetContentType(object.DefaultContentType)
 	omittedCount := 0
 	for _, header := range stored {
 		if len(header.Name) > maxRelayedNameLength && r.hasLoadBalancerHeader(headerLimitsNames) {

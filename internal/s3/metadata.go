@@ -16,7 +16,6 @@ const (
 	userMetadataPrefix  = "x-amz-meta-"
 	maxUserMetadataSize = 2 << 10
 	maxStoredHeaderSize = 8 << 10
-	defaultContentType  = "binary/octet-stream"
 )
 
 // getStandardHeaderName returns the usual spelling of a lower-case standard

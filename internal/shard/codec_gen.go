@@ -7095,8 +7095,8 @@ func (z Versioning) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 18
-	o = append(o, 0xdc, 0x0, 0x12)
+	// array header, size 20
+	o = append(o, 0xdc, 0x0, 0x14)
 	o, err = z.Request.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Request")
@@ -7163,6 +7163,8 @@ func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint32(o, uint32(z.ClusterVersion))
 	o = msgp.AppendBool(o, z.MayMissVersioning)
 	o = msgp.AppendUint8(o, uint8(z.RestrictedRegisters))
+	o = msgp.AppendBool(o, z.IsKeyUnsettled)
+	o = msgp.AppendBool(o, z.IsACLDocument)
 	return
 }
 
@@ -7402,6 +7404,22 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsKeyUnsettled, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsKeyUnsettled")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsACLDocument, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsACLDocument")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7444,7 +7462,7 @@ func (z *Write) Msgsize() (s int) {
 	} else {
 		s += z.Packed.Msgsize()
 	}
-	s += msgp.Uint8Size + msgp.Uint32Size + msgp.BoolSize + msgp.Uint8Size
+	s += msgp.Uint8Size + msgp.Uint32Size + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

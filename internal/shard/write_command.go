@@ -60,6 +60,10 @@ type Write struct {
 	MayMissVersioning bool
 	// RestrictedRegisters are those that a self-copy may not write in another version, except to remove grants.
 	RestrictedRegisters object.Registers
+	// IsKeyUnsettled says that the gateway has no evidence that the key is settled in Epoch. It needs release.VersionSettledKeys.
+	IsKeyUnsettled bool
+	// IsACLDocument says that an edit states its grants in the form in which GetObjectAcl returns them. It needs release.VersionSettledKeys.
+	IsACLDocument bool
 
 	leaderClock object.ClockReading `msg:"-"` // See SetLeaderClock.
 }
@@ -114,6 +118,7 @@ const (
 	StatusInvalidPart   // A part of the completion has been replaced or is absent.
 	StatusMissingChunks // A blob is incomplete, or was dropped as abandoned.
 	StatusExpired       // Sequence is below OldestPending; nobody awaits this result.
+	StatusKeyUnsettled  // The write must wait until IsKeyUnsettled is false.
 )
 
 // WriteResult is the result of a Write.

@@ -1,0 +1,87 @@
+package object
+
+import (
+	"slices"
+	"strings"
+)
+
+//msgp:ignore CarriedState
+
+// Clients edit an object by reading all of its metadata and writing it back. What they only copied
+// may be stale, so it must not take effect above a change of an earlier epoch that has yet to drain.
+
+// CarriedState is a set of the ways in which a self-copy depends on the metadata that its client has read.
+type CarriedState uint8
+
+// The members of a CarriedState.
+const (
+	// CarriesContentHeaders says that it restates a header for which IsContentHeader is true.
+	CarriesContentHeaders CarriedState = 1 << iota
+	// CarriesGrants says that it restates the grants of a shared object.
+	CarriesGrants
+	// ResetsGrants says that it makes a shared object private. s3cmd then restates the grants in a second request.
+	ResetsGrants
+	// CarriesHeadersAndTags says that it changes no header and no tag.
+	CarriesHeadersAndTags
+)
+
+// Has reports whether the set contains any member of other.
+func (s CarriedState) Has(other CarriedState) bool { return s&other != 0 }
+
+// FindCarriedState returns what a self-copy of source only copies. requested has the values that it
+// states for registers; it keeps the others. owner is the effective owner of source.
+func FindCarriedState(requested *Record, registers Registers, source *Record, owner UserID) (state CarriedState) {
+	headers, grants := requested.Headers.Values, requested.ACL.Grants
+	isRestatedContentHeader := func(header Pair) bool {
+		return IsContentHeader(header.Name) && slices.Contains(source.Headers.Values, header)
+	}
+	if registers.Has(HeadersRegister) && slices.ContainsFunc(headers, isRestatedContentHeader) {
+		state |= CarriesContentHeaders
+	}
+	if registers.Has(ACLRegister) && grants.Restates(source.ACL.Grants, owner) {
+		state |= CarriesGrants
+	}
+	if registers.Has(ACLRegister) && !grants.IsShared(owner) && source.ACL.Grants.IsShared(owner) {
+		state |= ResetsGrants
+	}
+	keepsHeaders := !registers.Has(HeadersRegister) || slices.Equal(selectComparedHeaders(headers), selectComparedHeaders(source.Headers.Values))
+	keepsTags := !registers.Has(TagsRegister) || slices.Equal(sortPairs(requested.Tags.Values), sortPairs(source.Tags.Values))
+	if keepsHeaders && keepsTags {
+		state |= CarriesHeadersAndTags
+	}
+	return state
+}
+
+// DefaultContentType is the Content-Type that a read returns for an object that has none.
+const DefaultContentType = "binary/octet-stream"
+
+// contentMetadataMarkers occur in the names of the user metadata in which clients keep a digest of the body or its encryption envelope.
+var contentMetadataMarkers = [...]string{"md5", "checksum", "chksum", "s3cmd-attrs", "x-amz-key", "x-amz-iv"}
+
+// IsContentHeader reports whether the stored header with the lower-case name describes the bytes, and so is wrong for any other content.
+func IsContentHeader(name string) bool {
+	suffix, isUserMetadata := strings.CutPrefix(name, "x-amz-meta-")
+	if !isUserMetadata {
+		return name == "content-encoding"
+	}
+	return slices.ContainsFunc(contentMetadataMarkers[:], func(marker string) bool { return strings.Contains(suffix, marker) })
+}
+
+// selectComparedHeaders returns headers in order, without those in which a client's copy differs from its source unasked:
+// mc drops Expires and adds the tag count, and every client restates the default Content-Type.
+func selectComparedHeaders(headers []Pair) []Pair {
+	return slices.DeleteFunc(sortPairs(headers), func(header Pair) bool {
+		return header.Name == "expires" || header.Name == "x-amz-meta-x-amz-tagging-count" || header == Pair{Name: "content-type", Value: DefaultContentType}
+	})
+}
+
+// sortPairs returns a copy of pairs, ordered by name.
+func sortPairs(pairs []Pair) []Pair {
+	return slices.SortedStableFunc(slices.Values(pairs), func(x, y Pair) int { return strings.Compare(x.Name, y.Name) })
+}
+
+// RestatesResetGrants reports whether grants share the object again, and give no permission beyond a.ResetGrants.
+// They may give fewer, because a bucket that ignores public ACLs hides those from the client.
+func (a *ACL) RestatesResetGrants(grants Grants, owner UserID) bool {
+	return grants.IsShared(owner) && grants.IsSubsetOf(a.ResetGrants, owner)
+}

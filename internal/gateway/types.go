@@ -27,6 +27,8 @@ type Body struct {
 	HasUndrainedSource bool
 	// DatedSource is set in a part that was copied under a condition on the date alone.
 	DatedSource DatedSource
+	// SelfCopyRange is set in a part that was copied from the upload's own key.
+	SelfCopyRange *SelfCopyRange
 }
 
 // DatedSource identifies the source of a part. A completion refuses parts that name one source and have different contents.
@@ -165,6 +167,9 @@ type Completion struct {
 	// ComputeChecksum receives the stored parts that Parts selects, in order,
 	// and returns the object's checksum. Its error is returned unchanged.
 	ComputeChecksum func(upload *Upload, parts []UploadedPart) (object.Checksum, error)
+	// RunSelfCopy replaces the publication of an upload whose parts are the whole current content of an unsettled key.
+	// Its results are returned unchanged. It may be nil if no part has a SelfCopyRange.
+	RunSelfCopy func(*MultipartSelfCopy) (WriteResult, error)
 }
 
 // ListQuery selects one page of objects or uploads.

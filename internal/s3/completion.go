@@ -45,6 +45,11 @@ func completeUpload(r *request) error {
 		return r.computeObjectChecksum(upload.Checksum, parts)
 	}
 	completion.AuthorizeUpload = r.authorizeUpload
+	hasRunSelfCopy := false
+	completion.RunSelfCopy = func(selfCopy *gateway.MultipartSelfCopy) (gateway.WriteResult, error) {
+		hasRunSelfCopy = true
+		return r.runMultipartSelfCopy(selfCopy)
+	}
 	completion.CheckRepetition = func(content *object.Content, parts []gateway.UploadedPart) error {
 		if !r.bucket.MayHaveInitiated(r.identity.User, content) && r.identity.User != r.bucket.Owner {
 			return errAccessDenied
@@ -55,7 +60,10 @@ func completeUpload(r *request) error {
 	if err := r.beginDependentRead(); err != nil {
 		return err
 	}
-	result, err := r.reportWrite(r.server.gateway.CompleteUpload(r.server.ctx, r.bucket, r.key, id, completion))
+	result, err := r.server.gateway.CompleteUpload(r.server.ctx, r.bucket, r.key, id, completion)
+	if !hasRunSelfCopy { // That has reported its own write.
+		result, err = r.reportWrite(result, err)
+	}
 	if err != nil {
 		return err
 	}

@@ -2,11 +2,8 @@ package s3
 
 import (
 	"cmp"
-	"fmt"
 	"net/url"
 	"strings"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/epochstore/epochstore/internal/bucket/policy"
 	"github.com/epochstore/epochstore/internal/gateway"
@@ -37,6 +34,8 @@ type copyOptions struct {
 	replacesTags    bool
 	condition       gateway.Condition
 	checksumClaim
+	// isAuthorized says that the creation of an upload has authorized metadata. Only that request had the headers that a policy tests.
+	isAuthorized bool
 }
 
 func copyObject(r *request) error {
@@ -49,13 +48,10 @@ func copyObject(r *request) error {
 		return err
 	}
 	var result gateway.WriteResult
-	switch {
-	case source.bucketName != r.bucketName || source.key != r.key:
+	if r.isSameKey(&source) {
+		result, err = r.copyOntoSameKey(&source, &options)
+	} else {
 		result, err = r.copyToOtherKey(&source, &options)
-	case r.bucket.IsVersioned() || source.hasVersionID && source.versionID != nullVersionID:
-		result, err = r.copyVersionOntoItself(&source, &options)
-	default:
-		result, err = r.copyOntoItself(&source, &options)
 	}
 	if err != nil {
 		return err
@@ -65,6 +61,27 @@ func copyObject(r *request) error {
 	xml.AddString("ETag", quoteETag(result.ETag))
 	r.addChecksumElements(result.Checksum, 0)
 	return r.sendXML()
+}
+
+func (r *request) isSameKey(source *copySource) bool {
+	return source.bucketName == r.bucketName && source.key == r.key
+}
+
+// copyOntoSameKey runs every self-copy, whether it is one request or the completion of a multipart copy.
+func (r *request) copyOntoSameKey(source *copySource, options *copyOptions) (gateway.WriteResult, error) {
+	namesOtherThanNull := source.hasVersionID && source.versionID != nullVersionID
+	if r.bucket.IsVersioned() || namesOtherThanNull {
+		return r.copyVersionOntoItself(source, options)
+	}
+	return r.copyOntoItself(source, options)
+}
+
+// authorizeDestination requires the permission to store the result of a copy with metadata.
+func (r *request) authorizeDestination(options *copyOptions, metadata gateway.Metadata) error {
+	if options.isAuthorized {
+		return nil
+	}
+	return r.authorizeNewObject(r.Headers, metadata)
 }
 
 // copyOntoItself edits metadata and never writes the content register. A new
@@ -105,7 +122,7 @@ func (r *request) copyOntoItself(source *copySource, options *copyOptions) (gate
 		}
 		options.condition.Observed = record
 	}
-	if err := r.authorizeNewObject(r.Headers, options.metadata); err != nil {
+	if err := r.authorizeDestination(options, options.metadata); err != nil {
 		return gateway.WriteResult{}, err
 	}
 	if record := options.condition.Observed; record != nil {
@@ -129,10 +146,10 @@ func (r *request) copyToOtherKey(source *copySource, options *copyOptions) (gate
 			return gateway.WriteResult{}, errSourceTagsDenied
 		}
 	}
-	if err := r.authorizeNewObject(r.Headers, metadata); err != nil {
+	if err := r.authorizeDestination(options, metadata); err != nil {
 		return gateway.WriteResult{}, err
 	}
-	isSameKey := source.bucketName == r.bucketName && source.key == r.key
+	isSameKey := r.isSameKey(source)
 	if source.namesReplaced || isSameKey && r.hasPulledOtherSource(source, record) {
 		return gateway.WriteResult{}, gateway.ErrPreconditionFailed
 	}
@@ -149,55 +166,6 @@ func (r *request) copyToOtherKey(source *copySource, options *copyOptions) (gate
 		return err
 	})
 	return result, err
-}
-
-func copyPart(r *request) error {
-	source, err := parseCopySource(r.Headers)
-	if err != nil {
-		return err
-	}
-	upload, number, err := r.preparePart()
-	if err != nil {
-		return err
-	}
-	stored, _, err := r.readCopySource(&source)
-	if err != nil {
-		return err
-	}
-	selected, err := parseCopyRange(r.Headers, stored.Record.Content.Size)
-	if err != nil {
-		return err
-	}
-	claim, err := parseChecksumClaim(r.Headers)
-	if err == nil && upload.Checksum.Algorithm != "" {
-		err = claim.setAlgorithm(upload.Checksum.Algorithm)
-	}
-	if err != nil {
-		return err
-	}
-	var result gateway.WriteResult
-	err = r.copyRange(stored, selected, claim, func(body gateway.Body) (err error) {
-		body.DatedSource = source.describeDatedSource(&stored.Record)
-		result, err = r.reportWrite(r.server.gateway.UploadPart(r.server.ctx, r.bucket, r.key, upload.ID, number, body))
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	xml := r.startXML("CopyPartResult")
-	xml.AddTime("LastModified", result.Part.ModifiedAt)
-	xml.AddString("ETag", quoteETag(getPartETag(result.Part)))
-	r.addDigestElement(upload.Checksum.Algorithm, result.Part.Checksum)
-	return r.sendXML()
-}
-
-// describeDatedSource returns the zero value unless only a date identifies record, the content that s has selected.
-func (s *copySource) describeDatedSource(record *object.Record) gateway.DatedSource {
-	seconds, isDate := parseSeconds(s.conditions.ifUnmodifiedSince)
-	if !isDate || s.conditions.ifMatch != "" {
-		return gateway.DatedSource{}
-	}
-	return gateway.DatedSource{NameHash: xxh3.HashString(fmt.Sprintf("%s %q %q %d", s.bucketName, s.key, s.versionID, seconds)), MD5: record.Content.MD5}
 }
 
 // copyRange passes a range of stored to write. It has its own bodyReader, so
@@ -245,7 +213,7 @@ func (r *request) readCopySource(source *copySource) (stored *gateway.Object, ca
 		return nil, false, err
 	}
 	// The client may have computed a range, or chosen the metadata of a self-copy, for an upload that has yet to drain.
-	isSelfCopy := source.bucketName == r.bucketName && source.key == r.key && (id == object.CurrentVersionID || id == object.NullVersionID)
+	isSelfCopy := r.isSameKey(source) && (id == object.CurrentVersionID || id == object.NullVersionID)
 	if isSelfCopy && r.mayNameOtherContent(configuration, &stored.Record, source.conditions) ||
 		r.Headers.Has("x-amz-copy-source-range") && r.mayNameUndrainedContent(configuration, &stored.Record, source.conditions) {
 		return nil, false, gateway.ErrPreconditionFailed
@@ -294,20 +262,4 @@ func parseDirective(headers auth.Fields, name string) (isReplace bool, err error
 		return false, s3error.New(s3error.InvalidArgument, "%s %q is neither COPY nor REPLACE.", name, directive)
 	}
 	return directive == "REPLACE", nil
-}
-
-// parseCopyRange is stricter than parseRange: both ends must be given and lie within the source.
-func parseCopyRange(headers auth.Fields, size int64) (byteRange, error) {
-	header, found := headers.Lookup("x-amz-copy-source-range")
-	if !found {
-		return byteRange{0, size}, nil
-	}
-	specification, hasUnit := strings.CutPrefix(header, "bytes=")
-	firstText, lastText, _ := strings.Cut(specification, "-")
-	first, hasFirst := parseOffset(firstText)
-	last, hasLast := parseOffset(lastText)
-	if !hasUnit || !hasFirst || !hasLast || first > last || last >= size {
-		return byteRange{}, s3error.New(s3error.InvalidArgument, "x-amz-copy-source-range %q is not bytes=first-last within the source's %d bytes.", header, size)
-	}
-	return byteRange{first, last - first + 1}, nil
 }

@@ -5701,6 +5701,116 @@ func (z *ScanBoundEdits) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *SelfCopyRange) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 7
+	o = append(o, 0x97)
+	o, err = z.Version.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Version")
+		return
+	}
+	o, err = z.Origin.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Origin")
+		return
+	}
+	o = msgp.AppendInt64(o, z.Offset)
+	o = msgp.AppendBool(o, z.WasCurrent)
+	o = msgp.AppendUint32(o, uint32(z.SettledEpoch))
+	o = msgp.AppendBool(o, z.HasVersionID)
+	o = msgp.AppendBool(o, z.HasCondition)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SelfCopyRange) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Version.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Origin.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Origin")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Offset, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Offset")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.WasCurrent, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WasCurrent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SettledEpoch")
+				return
+			}
+			z.SettledEpoch = object.Epoch(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasVersionID, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasVersionID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasCondition, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasCondition")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *SelfCopyRange) Msgsize() (s int) {
+	s = 1 + z.Version.Msgsize() + z.Origin.Msgsize() + msgp.Int64Size + msgp.BoolSize + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *SettleDeferred) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -6954,8 +7064,8 @@ func (z *Upload) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *UploadedPart) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Part.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Part")
@@ -6968,6 +7078,15 @@ func (z *UploadedPart) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.DatedSource.NameHash)
 	o = msgp.AppendBytes(o, (z.DatedSource.MD5)[:])
+	if z.SelfCopyRange == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.SelfCopyRange.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "SelfCopyRange")
+			return
+		}
+	}
 	return
 }
 
@@ -7046,6 +7165,25 @@ func (z *UploadedPart) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.SelfCopyRange = nil
+		} else {
+			if z.SelfCopyRange == nil {
+				z.SelfCopyRange = new(SelfCopyRange)
+			}
+			bts, err = z.SelfCopyRange.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SelfCopyRange")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7061,6 +7199,11 @@ func (z *UploadedPart) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *UploadedPart) Msgsize() (s int) {
 	s = 1 + z.Part.Msgsize() + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Int64Size + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize))
+	if z.SelfCopyRange == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.SelfCopyRange.Msgsize()
+	}
 	return
 }
 

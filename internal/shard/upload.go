@@ -34,6 +34,7 @@ type UploadedPart struct {
 	// HasUndrainedSource marks a copy of an object that was read while an epoch was undrained.
 	HasUndrainedSource bool
 	DatedSource        DatedSource
+	SelfCopyRange      *SelfCopyRange // It needs release.VersionSettledKeys.
 }
 
 // DatedSource is zero unless a part was copied under a condition on the date alone, which several contents can satisfy.
@@ -155,6 +156,9 @@ func (tx *transaction) writePart(uploadKey object.Key, uploaded *UploadedPart, t
 	if uploaded.DatedSource != (DatedSource{}) {
 		record.Headers.Values = append(record.Headers.Values, object.Pair{Name: datedSourceHeaderName, Value: string(codec.Encode(&uploaded.DatedSource))})
 	}
+	if uploaded.SelfCopyRange != nil {
+		record.Headers.Values = append(record.Headers.Values, object.Pair{Name: selfCopyRangeHeaderName, Value: string(codec.Encode(uploaded.SelfCopyRange))})
+	}
 	if status, err := tx.referenceBlobs(record.Content.Parts); err != nil || status != StatusApplied {
 		return status, err
 	}
@@ -267,6 +271,7 @@ func (s *Shard) listParts(uploadKey object.Key, after uint16, limit int) (parts 
 			parts = append(parts, UploadedPart{
 				Part: record.Content.Parts[0], MD5: record.Content.MD5, ModifiedAt: record.Headers.ModifiedAt,
 				HasUndrainedSource: slices.Contains(record.Headers.Values, undrainedSourceHeader), DatedSource: findDatedSource(record.Headers.Values),
+				SelfCopyRange: findSelfCopyRange(record.Headers.Values),
 			})
 		}
 		return len(parts) < limit

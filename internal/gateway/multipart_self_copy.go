@@ -1,0 +1,84 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/shard"
+)
+
+// Clients edit the headers of a large object by copying it onto itself in parts. As an upload, that
+// would give stale bytes the new epoch. So while the key is unsettled, its completion is a self-copy.
+
+var errSelfCopySourceReplaced = fmt.Errorf("the content that the parts were copied from is no longer current: %w", ErrPreconditionFailed)
+
+// SelfCopyRange is the source of a part that was copied from its upload's own key.
+type SelfCopyRange = shard.SelfCopyRange
+
+// MultipartSelfCopy is an upload whose parts are the whole current content of its key, in order.
+type MultipartSelfCopy struct {
+	Upload    Upload
+	Condition Condition // Of the upload's creation and its completion.
+	Source    object.Record
+	ranges    []*SelfCopyRange // One for each part.
+}
+
+// HasVersionID reports whether a part named the version of Source.
+func (c *MultipartSelfCopy) HasVersionID() bool {
+	return slices.ContainsFunc(c.ranges, func(copied *SelfCopyRange) bool { return copied.HasVersionID })
+}
+
+// isSourceCurrent reports whether Source has the bytes of every part, and is the version that any part named.
+func (c *MultipartSelfCopy) isSourceCurrent() bool {
+	content := &c.Source.Content
+	return !slices.ContainsFunc(c.ranges, func(copied *SelfCopyRange) bool {
+		return copied.Origin != content.GetOrigin() || (copied.HasVersionID && copied.Version != content.Version)
+	})
+}
+
+// wasSettled reports whether no epoch before epoch could change the key after the first part had been copied.
+func (c *MultipartSelfCopy) wasSettled(epoch object.Epoch) bool {
+	return !slices.ContainsFunc(c.ranges, func(copied *SelfCopyRange) bool { return copied.SettledEpoch < epoch })
+}
+
+// isContiguousSelfCopy reports whether parts were copied from their own key, from offset zero and without
+// a gap, and at least one of them from its current version. ranges has one element for each part.
+func isContiguousSelfCopy(ranges []*SelfCopyRange, parts []object.Part) (hasCurrentSource bool) {
+	var offset int64
+	for index, copied := range ranges {
+		if copied == nil || copied.Offset != offset {
+			return false
+		}
+		offset += parts[index].Size
+		hasCurrentSource = hasCurrentSource || copied.WasCurrent
+	}
+	return hasCurrentSource
+}
+
+// completeSelfCopy completes an upload for which isContiguousSelfCopy holds. It sets selfCopy.Source, and then
+// either commits write, which publishes the parts, or calls runSelfCopy and discards them.
+func (g *Gateway) completeSelfCopy(ctx context.Context, bucket Bucket, write *pendingWrite, selfCopy *MultipartSelfCopy, runSelfCopy func(*MultipartSelfCopy) (WriteResult, error)) (WriteResult, error) {
+	name, configuration := write.Key.Name, g.control.GetConfiguration()
+	var err error
+	if selfCopy.Source, err = g.HeadObject(ctx, bucket, name); err != nil && !errors.Is(err, ErrNoSuchKey) {
+		return WriteResult{}, err
+	}
+	isSourceCurrent := selfCopy.isSourceCurrent()
+	switch {
+	case !isSourceCurrent && !selfCopy.wasSettled(configuration.Epoch):
+		return WriteResult{}, errSelfCopySourceReplaced
+	case !isSourceCurrent, write.Record.Content.Size != selfCopy.Source.Content.Size:
+		return g.commitPut(ctx, bucket, write, nil)
+	case !bucket.isKeyUnsettled(configuration, name, configuration.Epoch):
+		return g.commitPut(ctx, bucket, write, nil)
+	}
+	result, err := runSelfCopy(selfCopy)
+	if err == nil {
+		// The edit is durable, and an error would make the client repeat it. An upload that stays open expires.
+		_, _ = g.AbortUpload(ctx, bucket, name, selfCopy.Upload.ID)
+	}
+	return result, err
+}

@@ -1,14 +1,14 @@
 # fix31-02: an urgent body ships slowly while small uploads overload the link
 
 - Class: HANG
-- State: open
+- State: fixed
 - Found by: an independent test of the fix for fix29-01
-- Test: `TestUrgentBodyShipsWhileSmallUploadsOverloadTheLink` (internal/replication)
-- Cost: none
-- Known issue: While small uploads exceed the link's rate, a large body with a permission edit gets only one turn in nine, like other large bodies: 1 MiB needed 269 s at 250 KB/s. It ships once the overload ends.
+- Test: `TestUrgentBodyShipsWhileSmallUploadsOverloadTheLink` (internal/replication), `TestLinkSharesBytesWhateverTheMessageSizes` (internal/scheduler)
+- Cost: on a full link, a delete in a batch with small bodies shares the link with large bodies instead of preceding them
 
-This is a cost of [fix29-01](bug-fix29-01.md). Offers carry the bodies of small objects, and now precede urgent bodies too. Before that fix the same body needed 28 to 43 s, and without overload it needs 8 s.
-By the code, a message that waits for over two minutes starts again, and a large body that a pull has promoted waits in the same way. Neither was run.
+While small uploads exceeded the link's rate, 1 MiB with a permission edit needed 269 s at 250 KB/s. Without overload it needs 8 s.
 
-The fix was kept, because the old bug delayed every revocation and delete, even on a link that was not overloaded.
-A remedy has to separate offers with bodies from those without, and was not attempted.
+**Cause.** Since [fix29-01](bug-fix29-01.md), offers preceded urgent bodies, which got one turn in nine. But offers also carry the bodies of small objects, up to 192 KiB a turn.
+
+**Fix.** `scheduler.Link` gives priority only to offers without a body. Offers with small bodies, urgent bodies and other bodies share the rest by bytes, 4:4:1.
+The priority keeps its floor of one piece after eight messages, because deletes alone can fill a slow link. The test of fix29-01 is unchanged.

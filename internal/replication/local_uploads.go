@@ -7,6 +7,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/release"
+	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/shard"
 )
 
@@ -40,7 +41,7 @@ func (w *worker) shipLocalUpload(ctx context.Context, upload *shard.Upload) erro
 		defer w.stagedBlobs.addAnchor(missing[0].Anchor)()
 	}
 	for _, chunk := range missing {
-		transfer, err := w.link.BeginTransfer(ctx, chunk.size)
+		transfer, err := w.link.BeginTransfer(ctx, scheduler.TrafficOtherBodies, chunk.size)
 		if err != nil {
 			return err
 		}

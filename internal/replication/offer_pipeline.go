@@ -198,12 +198,15 @@ func (w *worker) beginBatchTransfer(ctx context.Context, batch *offerBatch) (*sc
 	if _, err := w.options.Scheduler.PaceTransfer(ctx, batch.byteCount); err != nil {
 		return nil, err
 	}
+	if len(batch.bodies) > 0 {
+		return w.link.BeginTransfer(ctx, scheduler.TrafficSmallBodies, batch.byteCount)
+	}
 	return w.beginOfferTransfer(ctx, batch.byteCount)
 }
 
-// beginOfferTransfer waits for the link. Offers carry deletes and revocations, so they precede all content.
+// beginOfferTransfer waits for the link. Offers carry deletes and revocations, so they precede the bodies.
 func (w *worker) beginOfferTransfer(ctx context.Context, byteCount int64) (*scheduler.Transfer, error) {
-	return w.link.BeginTransfer(scheduler.WithClass(ctx, scheduler.ClassUrgent), byteCount)
+	return w.link.BeginTransfer(ctx, scheduler.TrafficRecords, byteCount)
 }
 
 // acknowledgeBatches clears the entries in [from, to) as their answers arrive.

@@ -47,9 +47,9 @@ type Options struct {
 type Service struct {
 	options    Options
 	cluster    topology.Site
-	link       *scheduler.Resource // To the other cluster.
-	drainFloor *rate.Limiter       // Received offers that are merged however busy the node is.
-	retrySlots chan struct{}       // One element per deferred entry that awaits a retry.
+	link       *scheduler.Link
+	drainFloor *rate.Limiter // Received offers that are merged however busy the node is.
+	retrySlots chan struct{} // One element per deferred entry that awaits a retry.
 	peers      *peerMonitor
 	counters   counters
 
@@ -65,7 +65,7 @@ func Start(options Options) *Service {
 	s := &Service{
 		options:    options,
 		cluster:    options.Transport.GetSelf().GetSite(),
-		link:       options.Scheduler.NewResource(),
+		link:       options.Scheduler.NewLink(),
 		drainFloor: rate.NewLimiter(control.DefaultMinDrainRate, control.DefaultMinDrainRate),
 		peers:      newPeerMonitor(),
 		retrySlots: make(chan struct{}, maxRetryingEntries),

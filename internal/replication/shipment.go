@@ -49,6 +49,13 @@ type shipment struct {
 	allowsPlaceholders bool // See header.HasPlaceholder.
 }
 
+func (s *shipment) getTraffic() scheduler.Traffic {
+	if s.priority == shard.PriorityUrgent && !s.restoresMissing {
+		return scheduler.TrafficUrgentBodies
+	}
+	return scheduler.TrafficOtherBodies
+}
+
 // shipObject makes the peer merge the current record of an object. It returns
 // that record, or nil if there is none, and the peer's answer.
 func (w *worker) shipObject(ctx context.Context, s *shipment) (*object.Record, shard.Outcome, error) {
@@ -144,7 +151,7 @@ func (w *worker) acquireLinkIfNeeded(ctx context.Context, s *shipment, record *o
 }
 
 // waitForLink is BeginTransfer, except that it fails with errContentObsolete if record is superseded during the wait.
-// Otherwise obsolete content would use up the turns of its class, which are few while a higher class fills the link.
+// Otherwise obsolete content would use up the share of its traffic, which is small while other traffic fills the link.
 func (w *worker) waitForLink(ctx context.Context, s *shipment, record *object.Record, byteCount int64) (*scheduler.Transfer, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	var mutex sync.Mutex // No check outlasts the wait.
@@ -163,8 +170,7 @@ func (w *worker) waitForLink(ctx context.Context, s *shipment, record *object.Re
 	_, stopWatch := w.Shard.WatchContent(s.key, record.Content.Version, func() { time.AfterFunc(replacementCheckDelay, cancelIfSuperseded) })
 	defer stopWatch()
 	cancelIfSuperseded()
-	// On the link, content ranks one class lower, so that offers precede urgent content too.
-	transfer, err := w.link.BeginTransfer(scheduler.WithClass(ctx, min(scheduler.GetClass(ctx)+1, scheduler.ClassMaintenance)), byteCount)
+	transfer, err := w.link.BeginTransfer(ctx, s.getTraffic(), byteCount)
 	if err != nil {
 		return nil, cmp.Or(context.Cause(ctx), err)
 	}

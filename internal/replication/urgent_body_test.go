@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 )
 
 func TestUrgentBodyShipsWhileSmallUploadsOverloadTheLink(t *testing.T) {
@@ -24,10 +22,8 @@ func TestUrgentBodyShipsWhileSmallUploadsOverloadTheLink(t *testing.T) {
 		version := h.revokeGrants("urgent")
 		overloadLink(duration)
 
-		var violation error
 		if !h.hasVersion(clusterB, "urgent", version) {
-			violation = fmt.Errorf("a body that needs 8 s of the link has not shipped in %v", duration)
+			h.t.Errorf("a body that needs 8 s of the link has not shipped in %v", duration)
 		}
-		knownbug.ExpectFailure(h.t, "fix31-02", violation)
 	})
 }

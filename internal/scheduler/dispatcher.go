@@ -12,11 +12,19 @@ type dispatcher struct {
 	// progress. begin accounts for one that starts, and returns the interval before the next.
 	hasCapacity func() bool
 	begin       func(*operation) time.Duration
+	policy      classPolicy // Unless nil, it replaces the priorities of Queue.
 
 	mutex     sync.Mutex
 	waiting   Queue[*operation]
 	nextStart time.Time
 	hasTimer  bool
+}
+
+// classPolicy selects the class whose first operation starts next. Its methods run with the dispatcher's mutex held.
+type classPolicy interface {
+	// selectClass returns a class that has an operation in waiting, which is not empty.
+	selectClass(waiting *Queue[*operation]) Class
+	recordStart(class Class, byteCount int64)
 }
 
 type operation struct {
@@ -61,10 +69,21 @@ func (d *dispatcher) dispatchLocked() {
 			time.AfterFunc(delay, d.handleTimer)
 			return
 		}
-		next := d.waiting.Pop()
-		d.postponeLocked(d.begin(next), 0)
-		close(next.started)
+		d.startNextLocked()
 	}
+}
+
+func (d *dispatcher) startNextLocked() {
+	class := d.waiting.selectClass()
+	if d.policy != nil {
+		class = d.policy.selectClass(&d.waiting)
+	}
+	next := d.waiting.popClass(class)
+	d.postponeLocked(d.begin(next), 0)
+	if d.policy != nil {
+		d.policy.recordStart(class, next.byteCount) // begin has reduced it to one piece.
+	}
+	close(next.started)
 }
 
 func (d *dispatcher) handleTimer() {

@@ -31,8 +31,12 @@ func (q *Queue[T]) PushFront(class Class, item T) {
 }
 
 // Pop removes the next item. The queue must not be empty.
-func (q *Queue[T]) Pop() T {
-	class := q.selectClass()
+func (q *Queue[T]) Pop() T { return q.popClass(q.selectClass()) }
+
+func (q *Queue[T]) hasItem(class Class) bool { return len(q.items[class]) > 0 }
+
+// popClass removes the first item of class, which must have one.
+func (q *Queue[T]) popClass(class Class) T {
 	item := q.items[class][0]
 	clear(q.items[class][:1])
 	q.items[class], q.overtakenCounts[class] = q.items[class][1:], 0

@@ -78,5 +78,6 @@ require (
 
 tool (
 	github.com/epochstore/epochstore/cmd/epochstore
+	github.com/epochstore/epochstore/test/replay
 	github.com/tinylib/msgp
 )

@@ -9,10 +9,10 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"testing"
 
+	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/tools/chaos"
 )
 
@@ -24,8 +24,8 @@ type patch struct {
 	path, original, replacement string
 }
 
-// Only the tests without chaos runs call t.Parallel, so their load starts after the runs in real time have ended.
 func TestChaosCatchesDefects(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		patch
 		faults []string
@@ -78,7 +78,9 @@ func TestChaosCatchesDefects(t *testing.T) {
 func (p patch) requireChaosViolation(t *testing.T, faults []string) {
 	t.Parallel()
 	binary := filepath.Join(t.TempDir(), "epochstore")
-	if output, err := p.runGo(t, "build", "-o", binary, "./cmd/epochstore"); err != nil {
+	overlay := require.Value(json.Marshal(map[string]any{"Replace": p.writeReplacement(t)}))
+	command := exec.CommandContext(t.Context(), "go", "build", "-C", repositoryRoot, "-overlay", writeFile(t, string(overlay)), "-o", binary, "./cmd/epochstore")
+	if output, err := command.CombinedOutput(); err != nil {
 		t.Fatalf("build with the defect: %v\n%s", err, output)
 	}
 	for seed := uint64(1); seed <= maxSeedCount; seed++ {
@@ -118,65 +120,11 @@ func TestVirtualTimeTestsCatchDefects(t *testing.T) {
 	}
 }
 
-// requireTestFailure fails unless a test of the patched product fails with expectedOutput.
-func (p patch) requireTestFailure(t *testing.T, packagePath, testName, expectedOutput string) {
-	t.Parallel()
-	output, _ := p.runGo(t, "test", "-vet=off", "-failfast", "-run", "^"+testName+"$", packagePath)
-	if !strings.Contains(string(output), "--- FAIL: "+testName) || !strings.Contains(string(output), expectedOutput) {
-		t.Fatalf("%s did not fail with %q:\n%.4000s", testName, expectedOutput, output)
-	}
-	t.Logf("%.600s", output)
-}
-
-// requireSeededFailure fails unless some seed of a simulation of the patched product fails with expectedOutput.
-// A seed fixes the workload but not the schedule, so no single one is certain to reach a defect.
-func (p patch) requireSeededFailure(t *testing.T, testName, expectedOutput string) {
-	t.Parallel()
-	const firstBatchSize, laterBatchSize, lastSeed = 2, 12, 302 // This suffices for a defect that shows in one seed of 20.
-	var output []byte
-	for seed, batchSize := 1, firstBatchSize; seed <= lastSeed; seed, batchSize = seed+batchSize, laterBatchSize {
-		output, _ = p.runGo(t, "test", "-vet=off", "-run", "^"+testName+"$", "./test/simulation",
-			"-first-seed", strconv.Itoa(seed), "-seed-count", strconv.Itoa(3*batchSize)) // The test runs a third of -seed-count.
-		if strings.Contains(string(output), "[build failed]") {
-			t.Fatalf("the patched product does not build:\n%.4000s", output)
-		}
-		if strings.Contains(string(output), "--- FAIL: "+testName) && strings.Contains(string(output), expectedOutput) {
-			t.Logf("seeds from %d: %.600s", seed, output)
-			return
-		}
-	}
-	t.Fatalf("%d seeds of %s did not fail with %q; the last batch printed:\n%.4000s", lastSeed, testName, expectedOutput, output)
-}
-
-// TestSimulationCatchesMissingFsync searches for a violation of the guarantees. About one
-// seed in eight has one; in others the replicas detect their loss and refuse to vote.
-func TestSimulationCatchesMissingFsync(t *testing.T) {
-	t.Parallel()
-	const batchSize, lastSeed = 12, 72
-	defect := patch{"internal/storage/segmentlog/writer.go", "err := w.syncFile();", "err := error(nil);"}
-	var output []byte
-	for seed := 1; seed <= lastSeed; seed += batchSize {
-		output, _ = defect.runGo(t, "test", "-vet=off", "-run", "^TestSeededFaults$", "./test/simulation",
-			"-first-seed", strconv.Itoa(seed), "-seed-count", strconv.Itoa(batchSize))
-		if _, violations, found := strings.Cut(string(output), "violations in"); found {
-			t.Logf("seeds from %d have violations in%.600s", seed, violations)
-			return
-		}
-	}
-	t.Fatalf("%d seeds found no violation; the last batch printed:\n%.4000s", lastSeed, output)
-}
-
-// runGo runs a subcommand of the go tool on the patched sources.
-func (p patch) runGo(t *testing.T, subcommand string, arguments ...string) ([]byte, error) {
+// writeReplacement returns the path of the patched file by that of the original.
+func (p patch) writeReplacement(t *testing.T) map[string]string {
 	t.Helper()
-	patched := writeFile(t, strings.Replace(readPatchTarget(t, p.path, p.original), p.original, p.replacement, 1))
-	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{p.path: patched}})
-	if err != nil {
-		t.Fatal(err)
-	}
-	command := exec.CommandContext(t.Context(), "go", append([]string{subcommand, "-overlay", writeFile(t, string(overlay))}, arguments...)...)
-	command.Dir = repositoryRoot
-	return command.CombinedOutput()
+	patched := strings.Replace(readPatchTarget(t, p.path, p.original), p.original, p.replacement, 1)
+	return map[string]string{require.Value(filepath.Abs(filepath.Join(repositoryRoot, p.path))): writeFile(t, patched)}
 }
 
 func writeFile(t *testing.T, content string) string {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"crypto/tls"
 	"fmt"
 	"log/slog"
@@ -157,6 +158,7 @@ func startDeployment(t *testing.T, shape layout) *deployment {
 			m.stop(0)
 		}
 		time.Sleep(time.Minute) // fasthttp's cleaner goroutine ends only after a sleep.
+		t.Logf("log digest %x", sha256.Sum256(d.logOutput.Bytes()))
 		if t.Failed() {
 			d.saveArtifact("nodes.log", d.logOutput.Bytes())
 			t.Logf("the nodes' last errors:\n%s", d.formatLastErrors())

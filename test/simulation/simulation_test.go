@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/valyala/fasthttp"
+
+	"github.com/epochstore/epochstore/internal/testutil/replay"
 )
 
 const faultDuration = 20 * time.Second
@@ -29,11 +31,15 @@ func TestMain(m *testing.M) {
 }
 
 // runSeeds runs scenario for count seeds. A seed fixes the layout, the faults, the requests and the
-// disks' behavior, but not the nodes' own random numbers, nor the order in which goroutines run at one instant.
+// disks' behavior. Only package replay also fixes the nodes' own random numbers, and the order in which goroutines run at one instant.
 func runSeeds(t *testing.T, count uint64, scenario func(t *testing.T, shape layout, random *rand.Rand)) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+count; seed++ {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+		name := fmt.Sprint("seed=", seed)
+		if replay.SplitSubtest(t.Name() + "/" + name) {
+			continue
+		}
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			// A sync.Pool keeps its node reachable for two collections. At their usual pace, the heap would grow with every seed.
 			t.Cleanup(runtime.GC)

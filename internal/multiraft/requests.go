@@ -176,6 +176,10 @@ func (r *replica) completeReadIndexes(states []raft.ReadState) {
 			}
 		}
 	}
+	// Raft gives a sole voter its commit index at once. Until an entry of this term commits, that is the stored one, which can precede acknowledged entries.
+	if r.log.getID(r.applyingIndex).Term != leader.term {
+		return
+	}
 	leader.readBatches = slices.DeleteFunc(leader.readBatches, func(batch readBatch) bool {
 		isReady := batch.index != 0 && batch.index <= r.applyingIndex
 		if isReady {

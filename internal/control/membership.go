@@ -48,7 +48,7 @@ func (c *Configuration) ListAssignments(node topology.NodeID) []multiraft.Assign
 				restore := cluster.Restores[topology.ShardID(shard)]
 				assignments = append(assignments, multiraft.Assignment{
 					ID: multiraft.GroupID(shard), Replicas: replicas, InitialReplicas: cluster.InitialPlacement[shard],
-					Incarnation: restore.Incarnation, Seed: restore.Seed, SlowNodes: slowNodes, MinTerm: cluster.getMinTerm(topology.ShardID(shard)),
+					Incarnation: restore.Incarnation, Seed: restore.Seed, SlowNodes: slowNodes,
 				})
 			}
 		}

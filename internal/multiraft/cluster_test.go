@@ -50,6 +50,7 @@ type testNode struct {
 	isSyncStalled  atomic.Bool          // Of the log.
 	readDelay      atomic.Int64         // Of each read of the log, in nanoseconds.
 	syncDelay      atomic.Int64         // Of each sync of the log, in nanoseconds.
+	clockOffset    atomic.Int64         // Of the wall clock, in nanoseconds.
 	host           atomic.Pointer[Host] // Nil while the node is down.
 	watermarks     Watermarks           // What the control group would hold.
 }
@@ -135,6 +136,7 @@ func (c *testCluster) start(ids ...topology.NodeID) {
 			Node: id, Log: log, Store: store, Transport: endpoint, OnFatal: onFatal, CheckpointBytes: testSegmentBytes,
 			Logger:          slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", id),
 			StoreVoterMarks: c.storeVoterMarks,
+			Now:             func() time.Time { return time.Now().Add(time.Duration(node.clockOffset.Load())) },
 			ListBodies:      listItemBodies,
 			NewStateMachine: func(GroupID) StateMachine { return &listMachine{isStalled: &node.isApplyStalled} },
 			GetClusterVersion: func() release.ClusterVersion {

@@ -96,6 +96,11 @@ func newConfirmation(last EntryID, term uint64) confirmation {
 // isRecovering reports whether the disk is known to be old or empty and has not caught up.
 func (r *replica) isRecovering() bool { return r.state.recoveryTarget != EntryID{} }
 
+func (r *replica) hasReplied(peer topology.NodeID) bool {
+	_, found := r.confirmation.replies[peer]
+	return found
+}
+
 func (r *replica) canCampaign() bool {
 	return !r.isRecovering() && !r.log.getLast().isBefore(r.confirmation.voteFloor) && !r.defersElection()
 }
@@ -275,10 +280,6 @@ func (r *replica) confirmIfPossible() {
 		return
 	}
 	summary, committed := r.summarizeReplies(), r.log.getID(r.hardState.Commit)
-	hasReplied := func(node topology.NodeID) bool {
-		_, found := c.replies[node]
-		return found || node == r.self
-	}
 	hasLostEntries := c.isBehind || c.lastAtOpen.isBefore(watermark) || c.isEmpty && summary.last != initialEntry
 	// Damage explains the loss. Several replicas may be damaged at once, so they cannot wait for each other's confirmation.
 	isBehind := hasLostEntries && !r.state.isDamaged
@@ -300,7 +301,7 @@ func (r *replica) confirmIfPossible() {
 		}
 	case isBehind:
 		isConfirmed = summary.membership.intersectsQuorums(r.self, r.hasAuthoritativeLog)
-	case summary.membership.intersectsQuorums(r.self, hasReplied):
+	case summary.membership.intersectsQuorums(r.self, r.hasReplied):
 		isConfirmed = true
 	default:
 		hasEvidence := r.hasCurrentQuorum(summary.membership, watermark) && (!r.group.id.IsControl() || r.hasControlEvidence(summary.membership))
@@ -313,14 +314,7 @@ func (r *replica) confirmIfPossible() {
 
 func (r *replica) completeConfirmation(summary replySummary, isBehind bool) {
 	c := &r.confirmation
-	isAbsent := func(node topology.NodeID) bool {
-		_, hasReplied := c.replies[node]
-		return !hasReplied && node != r.self
-	}
-	if !summary.hasLeader && (!summary.isComplete || slices.ContainsFunc(r.desiredVoters, isAbsent)) {
-		// Old disks would repeat the terms of the absent voter, and Raft would take its different entries for theirs.
-		summary.term = max(summary.term, uint64(r.getIncarnation())<<incarnationShift+uint64(r.minTerm))
-	}
+	summary.term = r.getConfirmedTerm(summary)
 	c.isConfirmed, c.isGroupBehind, c.confirmedTick = true, false, r.loop.tick
 	c.groupLast, c.voteFloor, c.termFloor = summary.last, summary.last, summary.term
 	if _, isWatermarkKnown := r.getStoredWatermark(); !isWatermarkKnown && r.state.baseline.isZero() {

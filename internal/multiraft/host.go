@@ -47,6 +47,8 @@ type Options struct {
 	// StoreVoterMarks returns nil once a majority of the control voters have received marks, and must not modify them.
 	// If it is nil, a shard commits on any quorum and only watermarks protect a bare quorum from a rollback.
 	StoreVoterMarks func(ctx context.Context, marks VoterMarks) error
+	// Now is the wall clock, from which start terms derive. The default is time.Now.
+	Now func() time.Time
 	// OnLeadershipChange runs on the Raft loop and must not block. It may be nil.
 	OnLeadershipChange func(id GroupID, isLeader bool)
 	// OnFatal receives the first error after which the node must stop. It must
@@ -100,6 +102,9 @@ func Open(options Options) (*Host, error) {
 	options.CheckpointBytes = cmp.Or(options.CheckpointBytes, defaultCheckpointBytes)
 	options.Scheduler = cmp.Or(options.Scheduler, scheduler.New())
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	if options.Now == nil {
+		options.Now = time.Now
+	}
 	if options.GetClusterVersion == nil {
 		options.GetClusterVersion = func() release.ClusterVersion { return release.MaxClusterVersion }
 	}
@@ -179,7 +184,7 @@ func (h *Host) convergeGroups() {
 		desired, slowNodes := slices.Clone(assignment.Replicas), slices.Clone(assignment.SlowNodes)
 		h.loop.inbox.postTask(func() {
 			replica := h.loop.replicasByID[assignment.ID]
-			replica.desiredVoters, replica.slowNodes, replica.minTerm = desired, slowNodes, assignment.MinTerm
+			replica.desiredVoters, replica.slowNodes = desired, slowNodes
 		})
 	}
 	for id, group := range *h.groups.Swap(&groups) {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -44,29 +43,27 @@ func (c *testCluster) findDivergence(node topology.NodeID) error {
 	return nil
 }
 
-func TestMinTermAppliesWhileAnAssignedReplicaIsAbsent(t *testing.T) {
+func TestAssignedReplicaThatTheBackupsLackDoesNotDiverge(t *testing.T) {
 	runCluster(t, 0, threeNodes, func(c *testCluster) {
 		c.rollBackMove()
-		c.assignment.MinTerm = 1000
 		c.start(threeNodes...)
 		c.check(c.findDivergence(node3))
 	})
 }
 
-// Every voter that the old disks know replies, so they elect a leader before they learn of MinTerm, in a term of node3.
+// Every voter that the old disks know replies, so only their start term keeps them from electing a leader in a term of node3.
 func TestReplicaThatJoinedAfterTheBackupsDoesNotDiverge(t *testing.T) {
 	runCluster(t, 0, threeNodes, func(c *testCluster) {
 		c.rollBackMove()
 		c.assignment.Replicas = threeNodes
 		c.start(threeNodes...)
 		c.write(1)
-		c.assignment.MinTerm = 1000
 		c.assign(node0, node1, node3)
-		knownbug.ExpectFailure(c.t, "fix31-01-moved", c.findDivergence(node3))
+		c.check(c.findDivergence(node3))
 	})
 }
 
-// All three backups elect a leader before they learn of MinTerm, in a term that the current disk of node2 has.
+// Without a start term, the three backups would elect a leader in a term that the current disk of node2 has.
 func TestCurrentDiskThatReplacesItsBackupDoesNotDiverge(t *testing.T) {
 	runCluster(t, 0, threeNodes, func(c *testCluster) {
 		c.verify(threeNodes...)
@@ -85,10 +82,9 @@ func TestCurrentDiskThatReplacesItsBackupDoesNotDiverge(t *testing.T) {
 		}
 		c.start(threeNodes...)
 		c.write(1)
-		c.assignment.MinTerm = 1000
 		c.assign(threeNodes...)
 		c.crash(node2)
 		c.nodes[node2].disk = currentDisk
-		knownbug.ExpectFailure(c.t, "fix33-01", c.findDivergence(node2))
+		c.check(c.findDivergence(node2))
 	})
 }

@@ -81,9 +81,6 @@ type Assignment struct {
 	// quorum. A replica of a lower incarnation is discarded, unless it is Seed.
 	Incarnation uint32
 	Seed        Seed
-	// MinTerm is nonzero if the watermarks may not expose old disks. It exceeds every term that the group had
-	// in Incarnation before that. A replica that is confirmed without a leader, while a voter or one of Replicas is absent, starts from it.
-	MinTerm uint32
 }
 
 // Seed names the replica from whose state an incarnation of a group starts.

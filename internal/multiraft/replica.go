@@ -47,7 +47,6 @@ type replica struct {
 
 	desiredVoters   []topology.NodeID
 	slowNodes       []topology.NodeID
-	minTerm         uint32      // Of the Assignment.
 	leader          *leadership // Nil unless this replica is the leader.
 	leaderID        topology.NodeID
 	leaderlessTicks int
@@ -181,6 +180,10 @@ func (r *replica) handleMessage(from topology.NodeID, message *raftpb.Message, h
 		r.recordHeartbeatResponse(from, message.Term, heartbeat)
 	case message.Type == raftpb.MsgTimeoutNow:
 		r.applier.wakeIfQueued() // The follower's batch is applied during the election, not after it.
+	case r.isCampaignOutdated(message):
+		r.stepMessage(message)
+		_ = r.node.Campaign() // It saves an election timeout. Raft has no error for a campaign.
+		return
 	}
 	r.stepMessage(message)
 }

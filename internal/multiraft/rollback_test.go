@@ -300,7 +300,7 @@ func TestDamageAfterTheLastEntryOfAnIdleShardStopsNothing(t *testing.T) {
 	})
 }
 
-// Without watermarks and MinTerm the two old disks repeat a term of node2, whose different entries then match theirs.
+// Without watermarks and a start term the two old disks repeat a term of node2, whose different entries then match theirs.
 // If node2 has a later term instead, it can replace their leader.
 func TestReplicaThatReturnsToARolledBackGroupDoesNotDiverge(t *testing.T) {
 	for name, test := range map[string]struct {
@@ -333,7 +333,7 @@ func TestReplicaThatReturnsToARolledBackGroupDoesNotDiverge(t *testing.T) {
 					c.crash(threeNodes...)
 				}
 				clear(c.voterMarks)
-				c.acknowledged, c.assignment.MinTerm = preserved, 1000
+				c.acknowledged = preserved
 				for id, backup := range backups {
 					c.nodes[id].disk = backup
 				}
@@ -351,23 +351,4 @@ func TestReplicaThatReturnsToARolledBackGroupDoesNotDiverge(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestMinTermChangesNoTermWhileEveryVoterOrALeaderReplies(t *testing.T) {
-	runCluster(t, 0, threeNodes, func(c *testCluster) {
-		c.verify(threeNodes...)
-		c.crash(threeNodes...)
-		c.assignment.MinTerm = 1000
-		c.start(threeNodes...)
-		c.verify(threeNodes...)
-		c.waitForLeader(node0)
-		time.Sleep(time.Second)
-		c.Partition([]topology.NodeID{node1}, []topology.NodeID{node2})
-		c.crash(node1)
-		c.start(node1)
-		c.verify(threeNodes...)
-		if term := c.getGroup(node1).GetStatus().Term; term >= uint64(c.assignment.MinTerm) {
-			c.t.Errorf("the term is %d, expected one below the MinTerm of %d", term, c.assignment.MinTerm)
-		}
-	})
 }

@@ -65,6 +65,7 @@ func (n *Node) openRaftHost() error {
 		ValidateCommand:    n.validateCommand,
 		GetClusterVersion:  n.getClusterVersion,
 		StoreVoterMarks:    n.control.StoreVoterMarks,
+		Now:                options.Now,
 		OnLeadershipChange: n.handleLeadershipChange,
 		OnFatal:            options.OnFatal,
 		Logger:             options.Logger,

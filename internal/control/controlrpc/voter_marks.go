@@ -90,7 +90,5 @@ func (c *Client) confirmVoterMarks(ctx context.Context, committed multiraft.Vote
 			return err
 		})
 	}
-	// A renewal can overtake the listeners of an adoption, and a bare quorum needs the MinTerm that they assign.
-	defer c.lockAdoption()()
 	c.replicas.ConfirmVoterMarks(marks)
 }

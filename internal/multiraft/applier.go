@@ -229,7 +229,7 @@ func (a *applier) decodeEntries(entries []committedEntry) ([]raftpb.ConfChangeV2
 		for len(input.remaining) > 0 {
 			command := input.readBytes()
 			location := entry.location.Slice(len(data)-len(input.remaining)-len(command), len(command))
-			a.commands = append(a.commands, Command{Data: command, Location: location, IsLocal: entry.proposals != nil})
+			a.commands = append(a.commands, Command{Data: command, Location: location, Term: entry.term, IsLocal: entry.proposals != nil})
 		}
 		if input.err != nil {
 			return nil, input.err

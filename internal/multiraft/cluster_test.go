@@ -51,6 +51,7 @@ type testNode struct {
 	readDelay      atomic.Int64         // Of each read of the log, in nanoseconds.
 	syncDelay      atomic.Int64         // Of each sync of the log, in nanoseconds.
 	clockOffset    atomic.Int64         // Of the wall clock, in nanoseconds.
+	isRestored     bool                 // The next start has Options.IsDiskRestored.
 	host           atomic.Pointer[Host] // Nil while the node is down.
 	watermarks     Watermarks           // What the control group would hold.
 }
@@ -63,9 +64,10 @@ type testCluster struct {
 	nodes      map[topology.NodeID]*testNode
 	assignment Assignment
 	// isControlReachable makes start call ConfirmWatermarks instead of SkipWatermarks.
-	isControlReachable bool
-	isMarkStoreStalled atomic.Bool
-	clusterVersion     atomic.Uint32 // Zero means release.MaxClusterVersion.
+	isControlReachable      bool
+	areWatermarksIncomplete bool
+	isMarkStoreStalled      atomic.Bool
+	clusterVersion          atomic.Uint32 // Zero means release.MaxClusterVersion.
 
 	mutex        sync.Mutex
 	nextItem     int
@@ -133,7 +135,7 @@ func (c *testCluster) start(ids ...topology.NodeID) {
 		endpoint, err := transport.New(c.NewOptions(id))
 		c.check(err)
 		host, err := Open(Options{
-			Node: id, Log: log, Store: store, Transport: endpoint, OnFatal: onFatal, CheckpointBytes: testSegmentBytes,
+			Node: id, Log: log, Store: store, Transport: endpoint, OnFatal: onFatal, CheckpointBytes: testSegmentBytes, IsDiskRestored: node.isRestored,
 			Logger:          slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", id),
 			StoreVoterMarks: c.storeVoterMarks,
 			Now:             func() time.Time { return time.Now().Add(time.Duration(node.clockOffset.Load())) },
@@ -144,8 +146,12 @@ func (c *testCluster) start(ids ...topology.NodeID) {
 			},
 		})
 		c.check(err)
+		node.isRestored = false
 		host.SetGroups([]Assignment{c.assignment})
 		host.ConfirmVoterMarks(c.getVoterMarks())
+		if c.areWatermarksIncomplete {
+			host.MarkWatermarksIncomplete()
+		}
 		if c.isControlReachable {
 			host.ConfirmWatermarks(node.watermarks)
 		} else {

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -56,6 +57,7 @@ type probeReply struct {
 	absence             absenceReport
 	isAbsenceRecent     bool
 	followsGracefulStop bool // Of confirmation.
+	isRestored          bool // Of persistentState. It needs release.VersionSettledKeys.
 }
 
 type confirmation struct {
@@ -73,8 +75,12 @@ type confirmation struct {
 
 	isBehind      bool // A leader reported that the disk lost entries.
 	isGroupBehind bool // Every voter replied, and the latest log lacks a committed entry.
-	isConfirmed   bool
-	confirmedTick int
+	// haveMembersAnswered is set by Group.ConfirmMembers.
+	haveMembersAnswered bool
+	// hasRestoredQuorum is the result of mayHaveRestoredQuorum at the confirmation.
+	hasRestoredQuorum bool
+	isConfirmed       bool
+	confirmedTick     int
 	// groupLast is the latest entry that any voter had at the confirmation.
 	groupLast EntryID
 	// No vote is granted in a term at or below termFloor, or to a log that ends before voteFloor.
@@ -167,7 +173,9 @@ func (r *replica) handleProbe(from topology.NodeID, request probe) {
 		r.restartTermWithout(from)
 	} else {
 		reply.term, reply.last, reply.detachedLast = status.Term, r.getReportedLast(), r.salvage.last
-		reply.isExtended = r.group.host.hasExtendedFormats()
+		clusterVersion := r.group.host.options.GetClusterVersion()
+		reply.isExtended = clusterVersion >= release.VersionKeyUnits
+		reply.isRestored = r.state.isRestored && clusterVersion >= release.VersionSettledKeys
 		reply.baseline, reply.isRecovering = r.state.baseline, r.isRecovering()
 		reply.isVerified, reply.lostLast = r.confirmation.isConfirmed && r.group.isVerified(), r.salvage.lostLast
 		reply.absence, reply.isAbsenceRecent = r.absence.report, r.absence.isRecent(r.group.host.getUptime())
@@ -235,6 +243,7 @@ func (r *replica) tickConfirmation() {
 	}
 	r.sendProbes()
 	r.confirmIfPossible()
+	r.tickRestored()
 }
 
 // findLatestMembership returns the membership of the replica that has applied the most.
@@ -283,25 +292,19 @@ func (r *replica) confirmIfPossible() {
 	hasLostEntries := c.isBehind || c.lastAtOpen.isBefore(watermark) || c.isEmpty && summary.last != initialEntry
 	// Damage explains the loss. Several replicas may be damaged at once, so they cannot wait for each other's confirmation.
 	isBehind := hasLostEntries && !r.state.isDamaged
-	knowsLastEntry := !c.isEmpty && !hasLostEntries && (!r.state.isDamaged || r.salvage.isLastKnown)
+	knowsLastEntry := !c.isEmpty && !hasLostEntries && !r.state.isRestored && (!r.state.isDamaged || r.salvage.isLastKnown)
 
 	var isConfirmed bool
 	switch {
 	case !summary.baseline.reaches(watermark) || !summary.last.reaches(watermark) || !summary.last.reaches(committed):
-		if summary.isComplete && !c.isGroupBehind {
-			c.isGroupBehind = true
-			r.logger.Error("the group's latest log lacks a committed entry: its disks are old", "last", summary.last, "watermark", watermark, "committed", committed)
-			r.publishStatus()
-		}
+		r.reportGroupBehind(summary, "the group's latest log lacks a committed entry: its disks are old", "watermark", watermark, "committed", committed)
 	case r.mayLackCommittedTail(summary):
-		if summary.isComplete && !c.isGroupBehind {
-			c.isGroupBehind = true
-			r.logger.Error("a quorum has lost the records after the group's last entry, which may have been committed", "last", summary.last)
-			r.publishStatus()
-		}
+		r.reportGroupBehind(summary, "a quorum has lost the records after the group's last entry, which may have been committed")
+	case r.loop.areWatermarksIncomplete && r.mayHaveRestoredQuorum(summary.membership):
+		r.reportGroupBehind(summary, "a quorum runs on restored disks, and no watermark can show that they are current")
 	case isBehind:
 		isConfirmed = summary.membership.intersectsQuorums(r.self, r.hasAuthoritativeLog)
-	case summary.membership.intersectsQuorums(r.self, r.hasReplied):
+	case summary.membership.intersectsQuorums(r.self, r.isEvidence), summary.isComplete && c.haveMembersAnswered:
 		isConfirmed = true
 	default:
 		hasEvidence := r.hasCurrentQuorum(summary.membership, watermark) && (!r.group.id.IsControl() || r.hasControlEvidence(summary.membership))
@@ -312,10 +315,20 @@ func (r *replica) confirmIfPossible() {
 	}
 }
 
+// reportGroupBehind sets isGroupBehind and logs message, once every voter has replied.
+func (r *replica) reportGroupBehind(summary replySummary, message string, attributes ...any) {
+	if summary.isComplete && !r.confirmation.isGroupBehind {
+		r.confirmation.isGroupBehind = true
+		r.logger.With("last", summary.last).Error(message, attributes...)
+		r.publishStatus()
+	}
+}
+
 func (r *replica) completeConfirmation(summary replySummary, isBehind bool) {
 	c := &r.confirmation
 	summary.term = r.getConfirmedTerm(summary)
 	c.isConfirmed, c.isGroupBehind, c.confirmedTick = true, false, r.loop.tick
+	c.hasRestoredQuorum = r.mayHaveRestoredQuorum(summary.membership)
 	c.groupLast, c.voteFloor, c.termFloor = summary.last, summary.last, summary.term
 	if _, isWatermarkKnown := r.getStoredWatermark(); !isWatermarkKnown && r.state.baseline.isZero() {
 		r.state.baseline = summary.baseline

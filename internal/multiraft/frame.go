@@ -21,7 +21,8 @@ const (
 	itemHeartbeat // A message with heartbeatFields.
 	itemExtendedProbeReply
 	itemAbsenceReport
-	itemShutdownNotice // It has no fields, and needs release.VersionKeyUnits.
+	itemShutdownNotice     // It has no fields, and needs release.VersionKeyUnits.
+	itemRestoredProbeReply // An itemExtendedProbeReply with isRestored. It needs release.VersionSettledKeys.
 )
 
 // maxFrameBytes is the size at which a frame is sent before the end of the round.
@@ -65,7 +66,9 @@ func (w *partWriter) writeProbe(group GroupID, request probe) {
 
 func (w *partWriter) writeProbeReply(group GroupID, reply probeReply) {
 	kind := itemProbeReply
-	if reply.isExtended {
+	if reply.isRestored {
+		kind = itemRestoredProbeReply
+	} else if reply.isExtended {
 		kind = itemExtendedProbeReply
 	}
 	w.writeUvarints(uint64(group), uint64(kind), reply.nonce, reply.term, reply.last.Term, reply.last.Index,
@@ -105,11 +108,11 @@ func (d *decoder) readFrameItem(item *frameItem) {
 		item.message.Entries = d.readEntries(item.message.Index + 1)
 	case itemProbe:
 		item.probe = probe{nonce: d.readUvarint(), last: d.readEntryID(), incarnation: uint32(d.readUvarint())}
-	case itemProbeReply, itemExtendedProbeReply:
+	case itemProbeReply, itemExtendedProbeReply, itemRestoredProbeReply:
 		item.reply = probeReply{
 			nonce: d.readUvarint(), term: d.readUvarint(), last: d.readEntryID(), appliedIndex: d.readUvarint(),
 			isConfirmed: d.readBool(), isLeader: d.readBool(), isSenderBehind: d.readBool(), membership: d.readMembership(),
-			detachedLast: d.readEntryID(), isExtended: item.kind == itemExtendedProbeReply,
+			detachedLast: d.readEntryID(), isExtended: item.kind != itemProbeReply, isRestored: item.kind == itemRestoredProbeReply,
 		}
 		if item.reply.isExtended {
 			item.kind, item.reply.baseline, item.reply.isRecovering = itemProbeReply, d.readEntryID(), d.readBool()

@@ -36,6 +36,9 @@ type Options struct {
 	Log       *segmentlog.Log
 	Store     *rowstore.Store
 	Transport *transport.Transport
+	// IsDiskRestored means that Log and Store are a copy, which may be old. The caller must
+	// repeat it at every start until WaitForSync has succeeded; the replicas then remember it.
+	IsDiskRestored bool
 	// NewStateMachine returns an empty state machine for a replica.
 	NewStateMachine func(id GroupID) StateMachine
 	// ListBodies describes the bodies with which a command ends. The command may be damaged. It may be nil.
@@ -123,6 +126,7 @@ func Open(options Options) (*Host, error) {
 	host.loop = newLoop(host, replayStart)
 	groups := map[GroupID]*Group{}
 	for _, id := range slices.Sorted(maps.Keys(stored)) {
+		stored[id].state.isRestored = stored[id].state.isRestored || options.IsDiskRestored
 		replica, err := openReplica(host, id, stored[id])
 		if err != nil {
 			return nil, fmt.Errorf("open group %v: %w", id, err)

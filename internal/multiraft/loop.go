@@ -94,6 +94,7 @@ type loop struct {
 	storedWatermarks         Watermarks
 	hasStoredWatermarks      bool
 	areWatermarksUnavailable bool
+	areWatermarksIncomplete  bool // See Host.MarkWatermarksIncomplete.
 
 	frames []receivedFrame
 	tasks  []func()

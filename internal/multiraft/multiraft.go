@@ -49,6 +49,8 @@ type Command struct {
 	Data []byte
 	// Location is the durable position of Data in the local log.
 	Location segmentlog.Location
+	// Term is that of the command's Raft entry.
+	Term uint64
 	// Result is set by Apply and passed to the proposer's callback.
 	Result any
 	// IsLocal reports whether a proposer on this node awaits Result.
@@ -109,6 +111,10 @@ type Status struct {
 	IsStale bool `json:"is_stale,omitempty"`
 	// HasLostWrites is true if the replica is stale because it holds committed commands that its group lacks.
 	HasLostWrites bool `json:"has_lost_writes,omitempty"`
+	// IsRestored is true while the replica's disk is a copy that its peers have yet to verify. See Options.IsDiskRestored.
+	IsRestored bool `json:"is_restored,omitempty"`
+	// AwaitsMembers is true while a control replica is unconfirmed, and it or a peer has IsRestored. See Group.ConfirmMembers.
+	AwaitsMembers bool `json:"awaits_members,omitempty"`
 	// IsCatchingUp is true while a shard's replica copies a snapshot, and until it has
 	// applied and synced every entry that the group had when the replica started.
 	IsCatchingUp bool `json:"is_catching_up,omitempty"`

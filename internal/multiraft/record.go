@@ -45,6 +45,8 @@ type persistentState struct {
 	hasLostWrites bool
 	// hasStoppedGracefully is set from a graceful stop until the next confirmation.
 	hasStoppedGracefully bool
+	// isRestored is set from a start with Options.IsDiskRestored until tickRestored finds the replica verified.
+	isRestored bool
 }
 
 // recordWriter appends records to the segment log. Only the Raft loop uses it.
@@ -82,6 +84,7 @@ func (w *recordWriter) writeState(r *replica) {
 	w.writer.writeUvarints(r.state.recoveryTarget.Term, r.state.recoveryTarget.Index, encodeBool(r.state.isStale))
 	w.writer.scratch = appendNodes(w.writer.scratch, r.state.initialVoters)
 	w.writer.writeUvarints(encodeBool(r.state.isDamaged), r.state.baseline.Term, r.state.baseline.Index, encodeBool(r.state.hasLostWrites), encodeBool(r.state.hasStoppedGracefully))
+	w.writer.writeUvarints(encodeBool(r.state.isRestored))
 	w.finishRecord(recordState)
 }
 
@@ -134,6 +137,7 @@ func decodeRecord(kind uint8, payload []byte) (decoded record, err error) {
 		}
 		decoded.state.hasLostWrites = len(input.remaining) > 0 && input.readBool()
 		decoded.state.hasStoppedGracefully = len(input.remaining) > 0 && input.readBool()
+		decoded.state.isRestored = len(input.remaining) > 0 && input.readBool()
 	case recordReset, recordDestroy:
 	default:
 		input.fail()

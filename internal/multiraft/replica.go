@@ -275,6 +275,8 @@ func (r *replica) publishStatus() {
 		Recovering:    !r.confirmation.isConfirmed || r.isRecovering() || r.state.isDamaged,
 		IsStale:       r.state.isStale || r.confirmation.isGroupBehind,
 		HasLostWrites: r.state.hasLostWrites,
+		IsRestored:    r.state.isRestored,
+		AwaitsMembers: r.awaitsMembers(),
 		IsCatchingUp:  r.isCatchingUp(),
 	}
 	if r.leader != nil {

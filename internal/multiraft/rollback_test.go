@@ -9,7 +9,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -113,21 +112,49 @@ func TestControlRollbackAfterTheReturnOfAbsentVotersLosesNothing(t *testing.T) {
 	})
 }
 
+// rollBackAfterAnUnseenReturn stops threeNodes after writes that only they have, and returns an earlier disk of node2.
+func (c *testCluster) rollBackAfterAnUnseenReturn() *vfs.MemFS {
+	c.Partition(allNodes[:2], allNodes[2:])
+	time.Sleep(time.Minute)
+	c.Partition(threeNodes, allNodes[3:])
+	time.Sleep(time.Minute)
+	disk := c.copyDisk(node2)
+	c.Heal()
+	c.Partition(threeNodes, allNodes[3:])
+	c.write(10)
+	c.crash(threeNodes...)
+	c.Heal()
+	return disk
+}
+
 func TestControlRollbackAfterAnUnseenReturnLosesNothing(t *testing.T) {
 	runCluster(t, ControlGroup, allNodes, func(c *testCluster) {
-		c.Partition(allNodes[:2], allNodes[2:])
-		time.Sleep(time.Minute)
-		c.Partition(threeNodes, allNodes[3:])
-		time.Sleep(time.Minute)
-		disk := c.copyDisk(node2)
-		c.Heal()
-		c.Partition(threeNodes, allNodes[3:])
-		c.write(10)
-		c.crash(threeNodes...)
-		c.Heal()
-		c.restartWithDisk(node2, disk)
-		knownbug.ExpectFailure(c.t, "fencing-12-return", c.findLostItems())
+		c.restoreFiles(node2, c.rollBackAfterAnUnseenReturn())
+		c.check(c.findLostItems())
+		c.start(node0)
+		c.verify(node0, node2, node3, node4)
 	})
+}
+
+// A block snapshot looks like the disk after a power loss, so the loss shows only when a voter with the writes returns.
+func TestReturningControlVoterKeepsAndReportsTheWritesThatASnapshotLost(t *testing.T) {
+	for _, writeCount := range []int{1, 20} {
+		t.Run(fmt.Sprint(writeCount), func(t *testing.T) {
+			runCluster(t, ControlGroup, allNodes, func(c *testCluster) {
+				c.restartWithDisk(node2, c.rollBackAfterAnUnseenReturn())
+				clear(c.acknowledged)
+				c.write(writeCount)
+				c.start(node0, node1)
+				time.Sleep(20 * time.Second)
+				for _, id := range allNodes[:2] {
+					group := c.getGroup(id)
+					if status, itemCount := group.GetStatus(), getListMachine(group).published.Load(); !status.IsStale || itemCount < 9 || itemCount > 10 {
+						c.t.Errorf("%v has %d items and status %+v, expected its own 9 or 10 and IsStale", id, itemCount, status)
+					}
+				}
+			})
+		})
+	}
 }
 
 func TestRollbackWaitsForTheOtherHolderIfThePeerWasAbsent(t *testing.T) {
@@ -188,8 +215,14 @@ func TestRollbackWithoutWatermarkWaitsForTheAbsentReplica(t *testing.T) {
 func TestRollbackAfterAnUnrecordedExclusionWaitsForTheAbsentReplica(t *testing.T) {
 	runCluster(t, 0, threeNodes, func(c *testCluster) {
 		c.isMarkStoreStalled.Store(true)
+		c.nodes[node1].isRestored = true
 		c.rollBackBeforeTheAbsenceIsRecorded()
-		knownbug.ExpectFailure(c.t, "fencing-11-unrecorded", c.findLostItems())
+		c.check(c.findLostItems())
+		c.crash(node1) // The replica remembers that its disk is restored.
+		c.start(node1)
+		c.check(c.findLostItems())
+		c.start(node0)
+		c.verify(threeNodes...)
 	})
 }
 

@@ -28,6 +28,7 @@ func (l *loop) setStoredWatermarks(watermarks Watermarks) {
 	}
 	l.storedWatermarks, l.hasStoredWatermarks = watermarks, true
 	for _, replica := range l.replicas {
+		replica.checkRestoredQuorum()
 		replica.checkBaseline()
 		replica.confirmIfPossible()
 	}
@@ -88,7 +89,7 @@ func (r *replica) tickStale() {
 func (r *replica) hasAuthoritativeLog(peer topology.NodeID) bool {
 	_, isWatermarkKnown := r.getStoredWatermark()
 	reply := r.confirmation.replies[peer]
-	return reply.isConfirmed && (reply.baseline.isZero() || !isWatermarkKnown)
+	return reply.isConfirmed && r.isEvidence(peer) && (reply.baseline.isZero() || !isWatermarkKnown)
 }
 
 func (h *Host) replaceStaleReplica(group *Group) {

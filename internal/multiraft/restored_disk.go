@@ -1,0 +1,85 @@
+package multiraft
+
+import (
+	"context"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/base/wait"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// A restored disk is a copy of any age, so what it lacks proves nothing. Its replicas keep their data, but until they are verified:
+//
+//   - No bare quorum confirms them.
+//   - The reply of a control replica intersects no quorum. Other members may have adopted what only restored voters had stored.
+//   - A quorum of them starts no shard whose watermarks may be as old as they are.
+
+// WaitForSync returns when the state with which the replicas were opened is durable.
+func (h *Host) WaitForSync(ctx context.Context) error {
+	return wait.ForCallback(ctx, func(done func(error)) {
+		h.loop.inbox.postTask(func() { h.options.Log.Sync(func() { done(nil) }) })
+	})
+}
+
+// MarkWatermarksIncomplete states that the node's cluster may have committed far beyond the watermarks
+// of ConfirmWatermarks, which it must precede. A shard with a quorum of restored replicas is then stale.
+func (h *Host) MarkWatermarksIncomplete() {
+	h.loop.inbox.postTask(func() { h.loop.areWatermarksIncomplete = true })
+}
+
+// ConfirmMembers lets a control replica with Status.AwaitsMembers be confirmed by the replies of all voters, restored or not.
+// The caller must have read the control state of every member since Open, and must stop a leader that lacks any of it.
+func (g *Group) ConfirmMembers() {
+	g.host.loop.inbox.postTask(func() {
+		if r := g.host.loop.replicasByID[g.id]; r != nil && r.awaitsMembers() {
+			r.confirmation.haveMembersAnswered = true
+		}
+	})
+}
+
+func (r *replica) awaitsMembers() bool {
+	if !r.group.id.IsControl() || r.confirmation.isConfirmed {
+		return false
+	}
+	isRestored := func(voter topology.NodeID) bool { return r.confirmation.replies[voter].isRestored }
+	return r.state.isRestored || slices.ContainsFunc(r.findLatestMembership().voters, isRestored)
+}
+
+// isEvidence reports whether the reply of peer counts towards intersecting the quorums.
+// A shard's restored replica counts, because the watermarks check a shard that has heard from all its voters.
+func (r *replica) isEvidence(peer topology.NodeID) bool {
+	isRestoredControlVoter := r.group.id.IsControl() && r.confirmation.replies[peer].isRestored
+	return r.hasReplied(peer) && !isRestoredControlVoter
+}
+
+// mayHaveRestoredQuorum reports whether this replica of a shard is restored, and forms a quorum with the peers that are restored or silent.
+func (r *replica) mayHaveRestoredQuorum(voters membership) bool {
+	isCurrent := func(peer topology.NodeID) bool { return r.hasReplied(peer) && !r.confirmation.replies[peer].isRestored }
+	return r.state.isRestored && !r.group.id.IsControl() && !voters.intersectsQuorums(r.self, isCurrent)
+}
+
+// checkRestoredQuorum stops a replica that was confirmed before its watermarks proved to be incomplete.
+func (r *replica) checkRestoredQuorum() {
+	if r.loop.areWatermarksIncomplete && r.confirmation.hasRestoredQuorum && !r.state.isStale {
+		r.logger.Error("stopping the replica: a quorum runs on restored disks, and no watermark can show that they are current")
+		r.markStale()
+		r.saveState()
+		r.publishStatus()
+	}
+}
+
+// tickRestored ends isRestored once the replica has every entry that it may have acknowledged before its disk was restored.
+func (r *replica) tickRestored() {
+	c := &r.confirmation
+	_, isWatermarkKnown := r.getStoredWatermark()
+	isVerified := c.isConfirmed && isWatermarkKnown && !r.isRecovering() && !r.log.getLast().isBefore(c.voteFloor)
+	switch {
+	case r.state.isRestored && isVerified:
+		r.logger.Info("the restored replica is verified", "last", r.log.getLast())
+		r.state.isRestored = false
+		r.saveState()
+		r.publishStatus()
+	case r.awaitsMembers() != r.group.GetStatus().AwaitsMembers:
+		r.publishStatus()
+	}
+}

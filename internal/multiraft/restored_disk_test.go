@@ -1,0 +1,118 @@
+package multiraft
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// restoreFiles is restartWithDisk for a copy that the node detects.
+func (c *testCluster) restoreFiles(id topology.NodeID, disk *vfs.MemFS) {
+	c.nodes[id].isRestored = true
+	c.restartWithDisk(id, disk)
+}
+
+// restartOnCopies stops the nodes and starts them on current copies of their files.
+func (c *testCluster) restartOnCopies(ids ...topology.NodeID) {
+	c.crashWhenIdle(ids...)
+	for _, id := range ids {
+		c.restoreFiles(id, c.copyDisk(id))
+	}
+}
+
+func (c *testCluster) hasStatus(ids []topology.NodeID, condition func(Status) bool) bool {
+	return !slices.ContainsFunc(ids, func(id topology.NodeID) bool { return !condition(c.getGroup(id).GetStatus()) })
+}
+
+func TestRestoredReplicaNeedsAllPeersOnlyAtItsFirstStart(t *testing.T) {
+	runCluster(t, 0, threeNodes, func(c *testCluster) {
+		c.verify(threeNodes...)
+		c.crash(node2)
+		c.restartOnCopies(node1)
+		time.Sleep(2 * time.Second)
+		c.expectNoLeader()
+		c.start(node2)
+		c.verify(threeNodes...)
+		c.waitUntil("node1 is verified", func() bool { return !c.getGroup(node1).GetStatus().IsRestored })
+		c.crashWhenIdle(node1, node2)
+		c.start(node1)
+		c.verify(node0, node1)
+	})
+}
+
+func TestRestoredControlVotersWaitForTheMembers(t *testing.T) {
+	runCluster(t, ControlGroup, allNodes, func(c *testCluster) {
+		c.verify(allNodes...)
+		c.crashWhenIdle(allNodes...)
+		c.restartOnCopies(threeNodes...)
+		c.start(node3, node4)
+		c.expectNoLeader()
+		if !c.hasStatus(allNodes, func(status Status) bool { return status.AwaitsMembers }) {
+			c.logStatuses()
+			c.t.Fatal("a voter lacks AwaitsMembers")
+		}
+		for _, id := range allNodes {
+			c.getGroup(id).ConfirmMembers()
+		}
+		c.verify(allNodes...)
+	})
+}
+
+func TestRestoredMinorityOfControlVotersNeedsNoMembers(t *testing.T) {
+	runCluster(t, ControlGroup, allNodes, func(c *testCluster) {
+		c.verify(allNodes...)
+		c.crashWhenIdle(allNodes...)
+		c.restartOnCopies(node3, node4)
+		c.start(threeNodes...)
+		c.verify(allNodes...)
+	})
+}
+
+func TestRestoredQuorumOfAShardStartsOnlyWithCompleteWatermarks(t *testing.T) {
+	for name, test := range map[string]struct {
+		restored                []topology.NodeID
+		areWatermarksIncomplete bool
+		areWatermarksLate       bool
+		expectsStale            bool
+	}{
+		"complete watermarks":   {restored: threeNodes},
+		"one restored replica":  {restored: threeNodes[:1], areWatermarksIncomplete: true},
+		"two restored replicas": {restored: threeNodes[:2], areWatermarksIncomplete: true, expectsStale: true},
+		"late watermarks":       {restored: threeNodes, areWatermarksIncomplete: true, areWatermarksLate: true, expectsStale: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 0, threeNodes, func(c *testCluster) {
+				c.verify(threeNodes...)
+				c.crashWhenIdle(threeNodes...)
+				c.isControlReachable, c.areWatermarksIncomplete = !test.areWatermarksLate, test.areWatermarksIncomplete && !test.areWatermarksLate
+				c.restartOnCopies(test.restored...)
+				c.start(threeNodes[len(test.restored):]...)
+				time.Sleep(5 * time.Second)
+				if test.areWatermarksLate {
+					c.waitForLeader(node0)
+					for _, id := range threeNodes {
+						c.getHost(id).MarkWatermarksIncomplete()
+						c.getHost(id).ConfirmWatermarks(Watermarks{})
+					}
+				}
+				if test.expectsStale {
+					c.waitUntil("the restored replicas are stale", func() bool {
+						return c.hasStatus(test.restored, func(status Status) bool { return status.IsStale })
+					})
+					c.expectNoLeader()
+					c.chooseSeed(node0)
+					c.assign(threeNodes...)
+					c.waitUntil("the incarnation has three voters", func() bool {
+						status := c.getGroup(node0).GetStatus()
+						return status.GetIncarnation() > 0 && len(status.Voters) == 3
+					})
+				}
+				c.verify(threeNodes...)
+			})
+		})
+	}
+}

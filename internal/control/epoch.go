@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -47,6 +48,8 @@ type EpochRecord struct {
 	State       EpochState   `json:"state"`
 	ActivatedAt time.Time    `json:"activated_at,omitzero"`
 	DrainedAt   time.Time    `json:"drained_at,omitzero"`
+	// AbandonedAt is set from release.VersionSettledKeys.
+	AbandonedAt time.Time `json:"abandoned_at,omitzero"`
 	// WrittenOffShards lists the shards that were restored while the epoch was undrained.
 	WrittenOffShards []topology.ShardID `json:"written_off_shards,omitempty"`
 	// LatestDate, in Unix seconds, bounds the dates that the owner had seen by the end of the epoch. The drain sets it, from release.VersionKeyUnits.
@@ -163,6 +166,9 @@ func (c *Configuration) settleEpochs(cluster topology.Site, through object.Epoch
 			record.State, record.DrainedAt = EpochDrained, now
 		} else {
 			record.State = EpochAbandoned
+			if c.ClusterVersion >= release.VersionSettledKeys {
+				record.AbandonedAt = now
+			}
 		}
 	}
 	if len(c.ListDrainable(cluster, c.Epoch)) == 0 {

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"time"
+
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/release"
@@ -18,9 +20,9 @@ type pendingWrite struct {
 
 func (write *pendingWrite) hasKeyUnits() bool { return write.ClusterVersion >= release.VersionKeyUnits }
 
-// setVersioning makes write follow the state that its bucket has when it is sent.
+// setVersioning makes write follow the state that its bucket and the epochs have when it is sent.
 func (write *pendingWrite) setVersioning(configuration *control.Configuration, status control.VersioningStatus) {
-	write.ClusterVersion = configuration.ClusterVersion
+	write.ClusterVersion, write.HoldEpoch = configuration.ClusterVersion, configuration.GetHoldEpoch(time.UnixMilli(write.Time))
 	write.MayMissVersioning = write.hasKeyUnits() && !write.hasVersionID && configuration.HasUndrainedSkippedEpoch()
 	switch {
 	case write.Versioning == shard.VersioningExact:

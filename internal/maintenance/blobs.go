@@ -7,7 +7,6 @@ import (
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/shard"
-	"github.com/epochstore/epochstore/internal/storage/segmentlog"
 )
 
 const (
@@ -34,7 +33,7 @@ type blobActivity struct {
 
 func (c *blobCollector) dropIdleBlobs(ctx context.Context) error {
 	ctx = scheduler.WithClass(ctx, scheduler.ClassIngest)
-	if c.Group.GetShortage() != segmentlog.ShortageNone || c.options.ArePackDisksFull() {
+	if c.isFull() {
 		return c.dropBlobs(ctx, releasedBlobTimeoutWhenFull, stagedBlobTimeout)
 	}
 	return c.dropBlobs(ctx, releasedBlobTimeout, stagedBlobTimeout)

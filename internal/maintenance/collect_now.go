@@ -25,7 +25,7 @@ func (s *Service) CollectNow(ctx context.Context, id topology.ShardID) error {
 		return multiraft.ErrNotLeader
 	}
 	for _, task := range []func(context.Context) error{
-		w.WaitForReadIndex, w.sweepPrefixes, w.scanBoundEdits, w.expireRetained, w.convertLocalUploads, w.abortAbandonedUploads, w.removeObsoleteParts,
+		w.WaitForReadIndex, w.sweepPrefixes, w.scanBoundEdits, w.expireRetained, w.expireHeld, w.convertLocalUploads, w.abortAbandonedUploads, w.removeObsoleteParts,
 	} {
 		if err := task(ctx); err != nil {
 			return err

@@ -163,7 +163,7 @@ func (w *worker) commitExpiries(ctx context.Context, configuration *control.Conf
 	}
 	// The date of a delete marker starts the age of the version beneath it.
 	command := &shard.ExpireObjects{Epoch: epoch, Revision: configuration.CatalogRevision, Time: now.Median.UnixMilli(), MarkerOwner: bucket.Owner, Expiries: expiries}
-	command.ClusterVersion = configuration.ClusterVersion
+	command.ClusterVersion, command.HoldEpoch = configuration.ClusterVersion, configuration.GetHoldEpoch(now.Median)
 	appliedCount, err := w.Propose(ctx, shard.EncodeCommand(command))
 	if err == nil {
 		w.lifecycle.expiries.Add(appliedCount.(uint64))

@@ -14,6 +14,7 @@ import (
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/storage/segmentlog"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -25,6 +26,7 @@ type Options struct {
 	// GetStableVersion returns a version through which both clusters have shipped a shard.
 	GetStableVersion func(topology.ShardID) (object.Version, error)
 	ArePackDisksFull func() bool
+	IsSpaceLow       func() bool // The pack disks or the node's log disk are full or nearly so.
 	Scheduler        *scheduler.Scheduler
 	Now              func() time.Time // The wall clock.
 	Logger           *slog.Logger
@@ -59,6 +61,11 @@ type worker struct {
 }
 
 func (s *Service) newWorker(leader *Leader) *worker { return &worker{Service: s, Leader: leader} }
+
+// isFull reports whether the shard's disks refuse some uploads.
+func (w *worker) isFull() bool {
+	return w.Group.GetShortage() != segmentlog.ShortageNone || w.options.ArePackDisksFull()
+}
 
 // Run runs each task on a goroutine of its own.
 func (w *worker) Run(ctx context.Context) {

@@ -7,6 +7,8 @@ func (w *worker) listTasks() []Task {
 		{"collect tombstones", tombstoneInterval, w.collectTombstones},
 		{"sweep deleted prefixes", sweepInterval, w.sweepPrefixes},
 		{"expire superseded changes", retentionInterval, w.expireRetained},
+		{"expire held copies", retentionInterval, w.expireHeld},
+		{"evict held copies", retentionInterval, (&heldEvictor{worker: w}).evictIfSpaceIsLow},
 		{"count the usage of buckets", usageInterval, w.countUsage},
 		{"scan for bound edits", boundEditInterval, w.scanBoundEdits},
 		{"apply lifecycle rules", lifecycleInterval, (&lifecycleScanner{worker: w}).expireVersions},

@@ -46,6 +46,7 @@ func (n *Node) startDataPath() error {
 
 	n.maintenance.Store(maintenance.Start(maintenance.Options{
 		ArePackDisksFull: n.packs.IsFull,
+		IsSpaceLow:       n.isSpaceLow,
 		Host:             n.host,
 		Control:          n.control,
 		GetConfiguration: n.control.GetConfiguration,
@@ -82,3 +83,6 @@ func (n *Node) startHealing(router *shardrpc.Router) {
 		Logger:           n.options.Logger,
 	}).Close)
 }
+
+// isSpaceLow reports whether the cluster's pack disks or this node's log disk will soon refuse uploads, or do already.
+func (n *Node) isSpaceLow() bool { return n.packs.IsNearlyFull() || n.log.GetSpace().IsLow() }

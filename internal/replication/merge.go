@@ -69,7 +69,16 @@ func (w *worker) decodeMerge(payload []byte) (*shard.Merge, []byte, error) {
 	}
 	merge.Time = min(merge.Time, w.options.Server.ReadClock().Time) // One wrong clock must not date an object far ahead.
 	merge.HasUnits = merge.HasUnits || w.hasUnits()
+	w.setHoldRule(merge)
 	return merge, data, merge.ValidateUnits()
+}
+
+// setHoldRule makes merge hold what it removes while a hold period is open, whichever role this cluster has.
+func (w *worker) setHoldRule(merge *shard.Merge) {
+	configuration := w.options.GetConfiguration()
+	cluster := configuration.Clusters[w.cluster]
+	merge.HoldEpoch = configuration.GetHoldEpoch(time.UnixMilli(w.options.Server.ReadClock().Time))
+	merge.IsCompleteCopy = cluster.AwaitsCopy(w.ID) || (cluster.Reconciling && configuration.GetPrimary() != w.cluster)
 }
 
 // mergeOffers commits the offers of merge that change anything, and returns the outcomes of all. data holds their bodies.

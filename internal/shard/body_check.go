@@ -63,7 +63,7 @@ func (s *Shard) CheckBodies(ctx context.Context, from BodyKey, includesPacked bo
 // BodyOwner is a visible record, or a retained copy of one.
 type BodyOwner struct {
 	Key           object.Key
-	RetainedEpoch object.Epoch // Of a retained copy's superseded change; zero for a visible record.
+	RetainedEpoch object.Epoch // Of a retained copy's superseded change, or of a held copy; zero for a visible record.
 }
 
 // FindBodyOwners returns the owners of the contents that include one of bodies.
@@ -73,6 +73,9 @@ func (s *Shard) FindBodyOwners(ctx context.Context, bodies []BodyKey) (owners []
 	addRetainedCopies := func(rowKey []byte, content *retainedContent) {
 		for _, retained := range content.Copies {
 			owners = append(owners, BodyOwner{decodeRetainedKey(rowKey), retained.Epoch})
+		}
+		if held := content.Held; held != nil && content.findCopy(held.Epoch) == nil {
+			owners = append(owners, BodyOwner{decodeRetainedKey(rowKey), held.Epoch})
 		}
 	}
 	for _, rowKey := range bodies {
@@ -108,7 +111,7 @@ func (s *Shard) FindBodyOwners(ctx context.Context, bodies []BodyKey) (owners []
 		return ctx.Err() == nil
 	})
 	retainedError := scanValues(s.table.Load(), []byte{prefixRetained}, []byte{prefixRetained + 1}, func(rowKey []byte, content *retainedContent) bool {
-		if hasBlob(&content.Copies[0].Record) {
+		if hasBlob(content.getRecord()) {
 			addRetainedCopies(rowKey, content)
 		}
 		return ctx.Err() == nil

@@ -2112,12 +2112,13 @@ func (z *DeferredEntry) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *DeleteRetained) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.RowKeys)))
 	for za0001 := range z.RowKeys {
 		o = msgp.AppendBytes(o, z.RowKeys[za0001])
 	}
+	o = msgp.AppendBool(o, z.KeepsHeld)
 	return
 }
 
@@ -2171,6 +2172,14 @@ func (z *DeleteRetained) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.KeepsHeld, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KeepsHeld")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2189,6 +2198,7 @@ func (z *DeleteRetained) Msgsize() (s int) {
 	for za0001 := range z.RowKeys {
 		s += msgp.BytesPrefixSize + len(z.RowKeys[za0001])
 	}
+	s += msgp.BoolSize
 	return
 }
 
@@ -2995,8 +3005,8 @@ func (z Erasure) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ExpireObjects) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint32(o, uint32(z.Epoch))
 	o = msgp.AppendUint64(o, z.Revision)
 	o = msgp.AppendInt64(o, z.Time)
@@ -3010,6 +3020,7 @@ func (z *ExpireObjects) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint32(o, uint32(z.ClusterVersion))
+	o = msgp.AppendUint32(o, uint32(z.HoldEpoch))
 	return
 }
 
@@ -3099,6 +3110,18 @@ func (z *ExpireObjects) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HoldEpoch")
+				return
+			}
+			z.HoldEpoch = object.Epoch(zb0006)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3117,7 +3140,7 @@ func (z *ExpireObjects) Msgsize() (s int) {
 	for za0001 := range z.Expiries {
 		s += z.Expiries[za0001].Msgsize()
 	}
-	s += msgp.Uint32Size
+	s += msgp.Uint32Size + msgp.Uint32Size
 	return
 }
 
@@ -3615,6 +3638,117 @@ func (z FinishRestore) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Hold) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 8
+	o = append(o, 0x98)
+	o = msgp.AppendUint32(o, uint32(z.Epoch))
+	o = msgp.AppendInt64(o, z.CopyCount)
+	o = msgp.AppendInt64(o, z.ByteCount)
+	o = msgp.AppendUint64(o, z.NextSequence)
+	o = msgp.AppendUint64(o, z.EvictedBelow)
+	o = msgp.AppendInt64(o, z.EvictedCount)
+	o = msgp.AppendInt64(o, z.EvictedBytes)
+	o = msgp.AppendInt64(o, z.EvictedAt)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Hold) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Epoch")
+				return
+			}
+			z.Epoch = object.Epoch(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.CopyCount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CopyCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ByteCount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ByteCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.NextSequence, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NextSequence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.EvictedBelow, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EvictedBelow")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.EvictedCount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EvictedCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.EvictedBytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EvictedBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.EvictedAt, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EvictedAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Hold) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *ManifestUpdate) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
@@ -3879,8 +4013,8 @@ func (z *MarkForCopy) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Merge) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendUint32(o, uint32(z.Epoch))
 	o = msgp.AppendUint64(o, z.Revision)
 	o = msgp.AppendUint64(o, z.SenderIncarnation)
@@ -3905,6 +4039,8 @@ func (z *Merge) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.IsPull)
+	o = msgp.AppendUint32(o, uint32(z.HoldEpoch))
+	o = msgp.AppendBool(o, z.IsCompleteCopy)
 	return
 }
 
@@ -4035,6 +4171,26 @@ func (z *Merge) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HoldEpoch")
+				return
+			}
+			z.HoldEpoch = object.Epoch(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsCompleteCopy, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsCompleteCopy")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4057,7 +4213,7 @@ func (z *Merge) Msgsize() (s int) {
 	for za0002 := range z.Units {
 		s += z.Units[za0002].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.Uint32Size + msgp.BoolSize
 	return
 }
 
@@ -5028,6 +5184,130 @@ func (z *PurgedQuery) Msgsize() (s int) {
 	for za0002 := range z.Since {
 		s += z.Since[za0002].Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ReleaseHeld) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendUint32(o, uint32(z.Epoch))
+	o = msgp.AppendUint64(o, z.Below)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.RowKeys)))
+	for za0001 := range z.RowKeys {
+		o = msgp.AppendBytes(o, z.RowKeys[za0001])
+	}
+	o = msgp.AppendBool(o, z.IsLast)
+	o = msgp.AppendInt64(o, z.EvictedAt)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ReleaseHeld) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Epoch")
+				return
+			}
+			z.Epoch = object.Epoch(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Below, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Below")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RowKeys")
+			return
+		}
+		if zb0003 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.RowKeys) >= int(zb0003) {
+			z.RowKeys = (z.RowKeys)[:zb0003]
+		} else {
+			z.RowKeys = make([][]byte, zb0003)
+		}
+		for za0001 := range z.RowKeys {
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadBytesHeader(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RowKeys", za0001)
+				return
+			}
+			if zb0004 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if z.RowKeys[za0001] == nil || uint32(cap(z.RowKeys[za0001])) < zb0004 {
+				z.RowKeys[za0001] = make([]byte, zb0004)
+			} else {
+				z.RowKeys[za0001] = z.RowKeys[za0001][:zb0004]
+			}
+			if uint32(len(bts)) < zb0004 {
+				err = msgp.ErrShortBytes
+				return
+			}
+			copy(z.RowKeys[za0001], bts[:zb0004])
+			bts = bts[zb0004:]
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsLast, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsLast")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.EvictedAt, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EvictedAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ReleaseHeld) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.RowKeys {
+		s += msgp.BytesPrefixSize + len(z.RowKeys[za0001])
+	}
+	s += msgp.BoolSize + msgp.Int64Size
 	return
 }
 
@@ -7238,8 +7518,8 @@ func (z Versioning) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 20
-	o = append(o, 0xdc, 0x0, 0x14)
+	// array header, size 21
+	o = append(o, 0xdc, 0x0, 0x15)
 	o, err = z.Request.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Request")
@@ -7308,6 +7588,7 @@ func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint8(o, uint8(z.RestrictedRegisters))
 	o = msgp.AppendBool(o, z.IsKeyUnsettled)
 	o = msgp.AppendBool(o, z.IsACLDocument)
+	o = msgp.AppendUint32(o, uint32(z.HoldEpoch))
 	return
 }
 
@@ -7563,6 +7844,18 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HoldEpoch")
+				return
+			}
+			z.HoldEpoch = object.Epoch(zb0009)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7605,7 +7898,7 @@ func (z *Write) Msgsize() (s int) {
 	} else {
 		s += z.Packed.Msgsize()
 	}
-	s += msgp.Uint8Size + msgp.Uint32Size + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize
+	s += msgp.Uint8Size + msgp.Uint32Size + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size
 	return
 }
 
@@ -8478,6 +8771,76 @@ func (z *epochRetention) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *heldCopy) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint32(o, uint32(z.Epoch))
+	o = msgp.AppendUint64(o, z.Sequence)
+	o, err = z.Record.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Record")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *heldCopy) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Epoch")
+				return
+			}
+			z.Epoch = object.Epoch(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sequence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Record.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Record")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *heldCopy) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size + z.Record.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *legacySupersededKey) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -8957,8 +9320,8 @@ func (z queue) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *retainedContent) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendBool(o, z.OwnsBody)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Copies)))
 	for za0001 := range z.Copies {
@@ -8969,6 +9332,19 @@ func (z *retainedContent) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Copies[za0001].Record.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Copies", za0001, "Record")
+			return
+		}
+	}
+	if z.Held == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendUint32(o, uint32(z.Held.Epoch))
+		o = msgp.AppendUint64(o, z.Held.Sequence)
+		o, err = z.Held.Record.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Held", "Record")
 			return
 		}
 	}
@@ -9059,6 +9435,63 @@ func (z *retainedContent) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Held = nil
+		} else {
+			if z.Held == nil {
+				z.Held = new(heldCopy)
+			}
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Held")
+				return
+			}
+			for zb0006 > 0 {
+				{
+					var zb0007 uint32
+					zb0007, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Held", "Epoch")
+						return
+					}
+					z.Held.Epoch = object.Epoch(zb0007)
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				z.Held.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Held", "Sequence")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				bts, err = z.Held.Record.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Held", "Record")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				for ; zb0006 > 0; zb0006-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9076,6 +9509,11 @@ func (z *retainedContent) Msgsize() (s int) {
 	s = 1 + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Copies {
 		s += 1 + msgp.Uint32Size + msgp.Uint8Size + z.Copies[za0001].Record.Msgsize()
+	}
+	if z.Held == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.Uint32Size + msgp.Uint64Size + z.Held.Record.Msgsize()
 	}
 	return
 }
@@ -9403,8 +9841,8 @@ func (z *sessionResult) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 21
-	o = append(o, 0xdc, 0x0, 0x15)
+	// array header, size 22
+	o = append(o, 0xdc, 0x0, 0x16)
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Version")
@@ -9480,6 +9918,14 @@ func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.SentinelsEnd)
 	o = msgp.AppendInt64(o, z.PendingCount)
 	o = msgp.AppendBytes(o, z.BoundEditsScannedBelow)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Holds)))
+	for za0003 := range z.Holds {
+		o, err = z.Holds[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Holds", za0003)
+			return
+		}
+	}
 	return
 }
 
@@ -9834,6 +10280,31 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0011 uint32
+		zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Holds")
+			return
+		}
+		if zb0011 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Holds) >= int(zb0011) {
+			z.Holds = (z.Holds)[:zb0011]
+		} else {
+			z.Holds = make([]Hold, zb0011)
+		}
+		for za0003 := range z.Holds {
+			bts, err = z.Holds[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Holds", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9856,7 +10327,10 @@ func (z *state) Msgsize() (s int) {
 	for za0002 := range z.Retention {
 		s += z.Retention[za0002].Msgsize()
 	}
-	s += msgp.Uint32Size + msgp.Uint32Size + msgp.BytesPrefixSize + len(z.UsageCountedBelow) + z.LatestKeyEdit.Msgsize() + 1 + msgp.Uint64Size + msgp.Int64Size + z.FirstDeferred.Msgsize() + z.Dates.Msgsize() + msgp.Uint64Size + msgp.Int64Size + msgp.BytesPrefixSize + len(z.BoundEditsScannedBelow)
+	s += msgp.Uint32Size + msgp.Uint32Size + msgp.BytesPrefixSize + len(z.UsageCountedBelow) + z.LatestKeyEdit.Msgsize() + 1 + msgp.Uint64Size + msgp.Int64Size + z.FirstDeferred.Msgsize() + z.Dates.Msgsize() + msgp.Uint64Size + msgp.Int64Size + msgp.BytesPrefixSize + len(z.BoundEditsScannedBelow) + msgp.ArrayHeaderSize
+	for za0003 := range z.Holds {
+		s += z.Holds[za0003].Msgsize()
+	}
 	return
 }
 

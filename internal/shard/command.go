@@ -67,6 +67,8 @@ const (
 	kindAdoptUpload
 	kindEraseDrainedKeys
 	kindScanBoundEdits
+
+	kindReleaseHeld commandKind = 37
 )
 
 func (*Write) getKind() commandKind                 { return kindWrite }
@@ -104,6 +106,7 @@ func (*MergePurgeHistory) getKind() commandKind     { return kindMergePurgeHisto
 func (*AdoptUpload) getKind() commandKind           { return kindAdoptUpload }
 func (*EraseDrainedKeys) getKind() commandKind      { return kindEraseDrainedKeys }
 func (*ScanBoundEdits) getKind() commandKind        { return kindScanBoundEdits }
+func (*ReleaseHeld) getKind() commandKind           { return kindReleaseHeld }
 
 var commandConstructors = [...]func() Command{
 	kindWrite:                 func() Command { return new(Write) },
@@ -141,6 +144,7 @@ var commandConstructors = [...]func() Command{
 	kindAdoptUpload:           func() Command { return new(AdoptUpload) },
 	kindEraseDrainedKeys:      func() Command { return new(EraseDrainedKeys) },
 	kindScanBoundEdits:        func() Command { return new(ScanBoundEdits) },
+	kindReleaseHeld:           func() Command { return new(ReleaseHeld) },
 }
 
 // EncodeCommand returns the encoding of command followed by bodies. A caller

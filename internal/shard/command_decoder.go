@@ -54,7 +54,7 @@ func resetRecord(record *object.Record) {
 
 func (d *commandDecoder) decode(data []byte) (command Command, bodies []byte, err error) {
 	leaderClock, data := cutClockPrefix(data)
-	if len(data) == 0 || data[0] == 0 || int(data[0]) >= len(commandConstructors) {
+	if len(data) == 0 || int(data[0]) >= len(commandConstructors) || commandConstructors[data[0]] == nil {
 		return nil, nil, fmt.Errorf("command of %d bytes has an unknown kind", len(data))
 	}
 	command = d.getTarget(commandKind(data[0]))

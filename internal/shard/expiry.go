@@ -20,6 +20,7 @@ type ExpireObjects struct {
 	MarkerOwner    object.UserID
 	Expiries       []Expiry
 	ClusterVersion release.ClusterVersion // As in Write.
+	HoldEpoch      object.Epoch           // As in Write.
 }
 
 // Expiry is a conditional delete, or the abort of UploadID if that is set. Its fields are as in Write.
@@ -34,6 +35,7 @@ func (e *ExpireObjects) makeWrite(expiry Expiry) *Write {
 	write := &Write{
 		Epoch: e.Epoch, Revision: e.Revision, Time: e.Time, Operation: OperationDelete, Record: &object.Record{Content: object.Content{Owner: e.MarkerOwner}},
 		Key: expiry.Key, Versioning: expiry.Versioning, Condition: &expiry.Condition, UploadID: expiry.UploadID, ClusterVersion: e.ClusterVersion,
+		HoldEpoch: e.HoldEpoch,
 	}
 	if expiry.UploadID != nil {
 		write.Operation = OperationAbortUpload

@@ -20,7 +20,7 @@ func (s *Shard) PlanImplicitVersionRemoval(epoch object.Epoch, isUnversioned fun
 		return nil
 	})
 	if len(rowKeys) > 0 {
-		command = &DeleteRetained{RowKeys: rowKeys}
+		command = &DeleteRetained{RowKeys: rowKeys, KeepsHeld: true}
 	}
 	return command, next, err
 }

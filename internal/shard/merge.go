@@ -27,10 +27,17 @@ type Merge struct {
 	HasUnits       bool   // The rules of release.VersionKeyUnits apply.
 	Units          []Unit // In ascending order. Any other offer is the only record of its object.
 	IsPull         bool   // The offers of Units that cannot merge yet are stored as pending.
+	// HoldEpoch is as in Write. The receiver sets it and IsCompleteCopy from its own configuration.
+	HoldEpoch object.Epoch
+	// IsCompleteCopy says that the offers may include delete markers of any age, so that none is held.
+	IsCompleteCopy bool
 }
 
 // GetClusterVersion implements release.VersionedCommand.
 func (m *Merge) GetClusterVersion() release.ClusterVersion {
+	if m.HoldEpoch != 0 {
+		return release.VersionSettledKeys
+	}
 	if m.HasUnits || len(m.Units) > 0 {
 		return release.VersionKeyUnits
 	}
@@ -174,6 +181,7 @@ func (m *Merge) apply(tx *transaction) (any, error) {
 		return slices.Repeat([]Outcome{OutcomeNeedContent}, len(m.Offers)), nil
 	}
 	tx.state.observeEpochAndRevision(m.Epoch, m.Revision)
+	tx.hold = holdRule{epoch: m.HoldEpoch, skipsMarkers: m.IsCompleteCopy}
 	outcomes := make([]Outcome, len(m.Offers))
 	for index, units := 0, m.Units; index < len(m.Offers); {
 		tx.buffers.keyChanges.reset()

@@ -94,7 +94,7 @@ func (s *Shard) PlanPurgedQuery(from []byte, limit int) (query PurgedQuery, next
 			return false
 		}
 		query.RowKeys = append(query.RowKeys, bytes.Clone(rowKey))
-		query.Since = append(query.Since, object.MaxVersion(stable, row.Copies[0].Record.Content.Version))
+		query.Since = append(query.Since, object.MaxVersion(stable, row.getContent().Version))
 		return true
 	})
 	return query, next, err
@@ -118,13 +118,17 @@ func (s *Shard) FindPurged(query *PurgedQuery) (purged DeleteRetained, err error
 // DeleteRetained deletes retained rows. It has no result.
 type DeleteRetained struct {
 	RowKeys [][]byte
+	// KeepsHeld spares the rows' held copies. An older release may ignore it, because no copy is held before release.VersionSettledKeys.
+	KeepsHeld bool
 }
 
 func (c *DeleteRetained) apply(tx *transaction) (any, error) {
 	for _, rowKey := range c.RowKeys {
 		retained, err := tx.loadRetained(rowKey)
-		if err == nil {
+		if err == nil && c.KeepsHeld {
 			err = tx.deleteCopies(retained, func(retainedCopy) bool { return true })
+		} else if err == nil {
+			err = tx.deleteAllCopies(retained)
 		}
 		if err != nil {
 			return nil, err

@@ -90,6 +90,9 @@ func (tx *transaction) writeRecord(row *recordRow, record object.Record, time in
 // replaceRecord stores record in row. If that changes the content, it releases
 // the previous content's blobs, and body becomes the inline body.
 func (tx *transaction) replaceRecord(row *recordRow, record *object.Record, body rowstore.Body) error {
+	if err := tx.holdReplaced(row, record); err != nil {
+		return err
+	}
 	if record.Content.Version != row.storedVersion {
 		tx.watches.recordReplacement(row.key, &row.Record)
 		if err := tx.releaseContent(row); err != nil {

@@ -17,11 +17,24 @@ import (
 // cluster and invisible to S3. No bytes are copied: the body stays with the object's
 // row while that has the same content, and then moves to the retained row.
 
-// retainedContent is the value of a retained row: the copies that share one content.
+// retainedContent is the value of a retained row: the copies that share one content. A stored row has at least one.
 type retainedContent struct {
 	OwnsBody bool           // The row holds the inline body, or a reference to each blob.
 	Copies   []retainedCopy // At most one per epoch.
+	Held     *heldCopy
 }
+
+func (r *retainedContent) isEmpty() bool { return len(r.Copies) == 0 && r.Held == nil }
+
+// getRecord returns the record of one copy, preferably the held one, which is the latest. The row must not be empty.
+func (r *retainedContent) getRecord() *object.Record {
+	if r.Held != nil {
+		return &r.Held.Record
+	}
+	return &r.Copies[0].Record
+}
+
+func (r *retainedContent) getContent() *object.Content { return &r.getRecord().Content }
 
 type retainedCopy struct {
 	Epoch      object.Epoch
@@ -58,7 +71,7 @@ func (r *retainedContent) findCopy(epoch object.Epoch) *retainedCopy {
 // isPurged reports whether a prefix tombstone covers the content, which belongs to key.
 func (r *retainedContent) isPurged(source view, key object.Key) (bool, error) {
 	covering, err := source.findPrefixVersion(key)
-	return len(r.Copies) > 0 && covering.After(r.Copies[0].Record.Content.GetOrigin()), err
+	return !r.isEmpty() && covering.After(r.getContent().GetOrigin()), err
 }
 
 // loadRetained returns a row without copies if there is none at rowKey.
@@ -172,7 +185,7 @@ func (tx *transaction) retainRecord(row *recordRow, superseded object.Registers)
 	}
 	record := &row.Record
 	retained := &retainedRow{rowKey: makeRetainedKey(row.key, record.Content.Version)}
-	if row.IsRetained {
+	if row.IsRetained || len(tx.state.Holds) > 0 { // A repair can bring back content that is held.
 		var err error
 		if retained, err = tx.loadRetained(retained.rowKey); err != nil {
 			return err
@@ -224,7 +237,8 @@ func (tx *transaction) moveContentToRetained(row *recordRow) (isMoved bool, err 
 	}
 	row.IsRetained = false
 	retained, err := tx.loadRetained(makeRetainedKey(row.key, row.storedVersion))
-	if err != nil || len(retained.Copies) == 0 {
+	hasHeldBody := retained.Held != nil && retained.OwnsBody // A repair has brought the content back since.
+	if err != nil || retained.isEmpty() || hasHeldBody {
 		return false, err
 	}
 	retained.OwnsBody = true
@@ -232,18 +246,32 @@ func (tx *transaction) moveContentToRetained(row *recordRow) (isMoved bool, err 
 	return true, nil
 }
 
-// deleteCopies deletes the copies that isSelected accepts, and the row with the last of them.
+// deleteCopies deletes those of retained.Copies that isSelected accepts, and the row with its last copy.
 func (tx *transaction) deleteCopies(retained *retainedRow, isSelected func(retainedCopy) bool) error {
 	if len(retained.Copies) == 0 {
 		return nil
 	}
-	parts := retained.Copies[0].Record.Content.Parts
+	parts := retained.getContent().Parts
 	for _, candidate := range retained.Copies {
 		if isSelected(candidate) {
 			tx.state.findRetention(candidate.Epoch).CopyCount--
 		}
 	}
-	if retained.Copies = slices.DeleteFunc(retained.Copies, isSelected); len(retained.Copies) > 0 {
+	retained.Copies = slices.DeleteFunc(retained.Copies, isSelected)
+	return tx.storeRemainingCopies(retained, parts)
+}
+
+// deleteAllCopies deletes the row of retained, if it exists.
+func (tx *transaction) deleteAllCopies(retained *retainedRow) error {
+	if err := tx.deleteHeld(retained); err != nil {
+		return err
+	}
+	return tx.deleteCopies(retained, func(retainedCopy) bool { return true })
+}
+
+// storeRemainingCopies stores retained after the removal of a copy. If that was the last, it releases the body or parts.
+func (tx *transaction) storeRemainingCopies(retained *retainedRow, parts []object.Part) error {
+	if !retained.isEmpty() {
 		tx.setRow(retained.rowKey, &retained.retainedContent, retained.body)
 		return nil
 	}
@@ -262,5 +290,5 @@ func (tx *transaction) sweepRetained(rowKey []byte) error {
 	if isPurged, err := retained.isPurged(tx.getView(), decodeRetainedKey(rowKey)); err != nil || !isPurged {
 		return err
 	}
-	return tx.deleteCopies(retained, func(retainedCopy) bool { return true })
+	return tx.deleteAllCopies(retained)
 }

@@ -37,9 +37,19 @@ type RetainedPage struct {
 	Next []byte // Where to continue; nil after the last page.
 }
 
-// scanRetained visits the copies of epoch in a bounded number of the rows that start with
-// lower, from row key from on. It returns where to continue, or nil at the end.
+// scanRetained is scanRetainedRows for the rows with a superseded change of epoch.
 func (s *Shard) scanRetained(epoch object.Epoch, lower, from []byte, visit func(rowKey []byte, row *retainedContent) error) (next []byte, err error) {
+	return s.scanRetainedRows(lower, from, func(rowKey []byte, row *retainedContent) error {
+		if row.findCopy(epoch) == nil {
+			return nil
+		}
+		return visit(rowKey, row)
+	})
+}
+
+// scanRetainedRows visits a bounded number of the rows that start with lower, from row key from on.
+// It returns where to continue, or nil at the end.
+func (s *Shard) scanRetainedRows(lower, from []byte, visit func(rowKey []byte, row *retainedContent) error) (next []byte, err error) {
 	rowCount := 0
 	if bytes.Compare(from, lower) < 0 {
 		from = lower
@@ -47,7 +57,7 @@ func (s *Shard) scanRetained(epoch object.Epoch, lower, from []byte, visit func(
 	scanError := scanValues(s.table.Load(), from, makeUpperBound(lower), func(rowKey []byte, row *retainedContent) bool {
 		if rowCount++; rowCount > maxRetainedPageLength {
 			next = bytes.Clone(rowKey)
-		} else if row.findCopy(epoch) != nil {
+		} else {
 			err = visit(rowKey, row)
 		}
 		return next == nil && err == nil
@@ -95,6 +105,16 @@ func (s *Shard) LocateRetained(key object.Key, epoch object.Epoch, buffer []byte
 	if err != nil || rowKey == nil {
 		return nil, nil, nil, err
 	}
+	return s.locateCopy(rowKey, versionKey, buffer, func(row *retainedContent) *object.Record {
+		if retained := row.findCopy(epoch); retained != nil {
+			return &retained.Record
+		}
+		return nil
+	})
+}
+
+// locateCopy is LocateObject for the record that selectRecord returns from the retained row at rowKey, which may be empty.
+func (s *Shard) locateCopy(rowKey []byte, versionKey object.Key, buffer []byte, selectRecord func(*retainedContent) *object.Record) (*object.Record, []byte, *pack.Address, error) {
 	for table, live := s.table.Load(), new(recordRow); ; {
 		// The body moves from the object's row to the retained one, so they are read in that order.
 		if err := live.loadStored(table, versionKey); err != nil {
@@ -105,18 +125,18 @@ func (s *Shard) LocateRetained(key object.Key, epoch object.Epoch, buffer []byte
 		if found {
 			err = decodeValue(rowKey, row, &content)
 		}
-		retained, ownerKey := content.findCopy(epoch), rowKey
-		if err != nil || retained == nil {
+		record, ownerKey := selectRecord(&content), rowKey
+		if err != nil || record == nil {
 			return nil, nil, nil, err
 		}
 		if !content.OwnsBody {
 			ownerKey, row.Body = live.rowKey, live.body
 		}
 		if row.Body == (rowstore.Body{}) {
-			return &retained.Record, nil, nil, nil
+			return record, nil, nil, nil
 		}
 		if body, address, err := s.locateBody(ownerKey, row.Body, buffer); !errors.Is(err, rowstore.ErrBodyReplaced) {
-			return &retained.Record, body, address, err
+			return record, body, address, err
 		}
 	}
 }

@@ -88,7 +88,7 @@ func (s *Shard) Apply(batch *rowstore.Batch, commands []multiraft.Command) error
 		if err != nil {
 			return err
 		}
-		tx.clusterVersion, tx.bodyData = 0, bodies
+		tx.clusterVersion, tx.hold, tx.bodyData = 0, holdRule{}, bodies
 		tx.bodies = entry.Location.Slice(len(entry.Data)-len(bodies), len(bodies))
 		if entry.Result, err = command.apply(&tx); err != nil {
 			return fmt.Errorf("apply %T: %w", command, err)

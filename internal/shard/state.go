@@ -48,6 +48,8 @@ type state struct {
 
 	BoundEditsScannedBelow []byte // A row key; empty before the first ScanBoundEdits. It is replaced, never modified.
 
+	Holds []Hold // In the order of their epochs.
+
 	prefixes prefixSummary `msg:"-"` // It rarely changes, so it has a row of its own.
 }
 
@@ -60,6 +62,7 @@ func (s *state) clone() *state {
 	clone := *s
 	clone.Counters = slices.Clone(s.Counters)
 	clone.Retention = slices.Clone(s.Retention)
+	clone.Holds = slices.Clone(s.Holds)
 	return &clone
 }
 

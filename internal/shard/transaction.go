@@ -24,6 +24,7 @@ type transaction struct {
 	bodies          segmentlog.Location    // The current command's bodies.
 	bodyData        []byte                 // The bytes at bodies.
 	clusterVersion  release.ClusterVersion // Of the current Write; zero for other commands.
+	hold            holdRule               // Of the current command.
 	changedSessions []topology.NodeID
 	packs           packCounters
 }

@@ -107,8 +107,10 @@ func (s *SweepPrefixes) validate(int64) error {
 	return nil
 }
 
-func (c *DeleteRetained) validate(int64) error {
-	for _, rowKey := range c.RowKeys {
+func (c *DeleteRetained) validate(int64) error { return validateRetainedKeys(c.RowKeys) }
+
+func validateRetainedKeys(rowKeys [][]byte) error {
+	for _, rowKey := range rowKeys {
 		if !isRetainedKey(rowKey) {
 			return fmt.Errorf("row key %q names no retained copy", rowKey)
 		}

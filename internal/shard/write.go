@@ -29,7 +29,7 @@ func (w *Write) executeRequest(tx *transaction, result *WriteResult) (WriteStatu
 		return StatusEpochSealed, nil
 	}
 	tx.state.observeEpochAndRevision(w.Epoch, w.Revision)
-	tx.clusterVersion = w.ClusterVersion
+	tx.clusterVersion, tx.hold = w.ClusterVersion, holdRule{epoch: w.HoldEpoch}
 	if revision, fenced := tx.fences[w.Key.Bucket]; fenced && w.Revision <= revision {
 		return StatusBucketFenced, nil
 	}

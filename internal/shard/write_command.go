@@ -64,6 +64,8 @@ type Write struct {
 	IsKeyUnsettled bool
 	// IsACLDocument says that an edit states its grants in the form in which GetObjectAcl returns them. It needs release.VersionSettledKeys.
 	IsACLDocument bool
+	// HoldEpoch is zero outside a hold period. Content from it or an earlier epoch that the write removes is held. It needs release.VersionSettledKeys.
+	HoldEpoch object.Epoch
 
 	leaderClock object.ClockReading `msg:"-"` // See SetLeaderClock.
 }

@@ -49,7 +49,10 @@ func (s reserveStore) Write(ctx context.Context, id pack.ID, data []byte, _ pack
 	return s.packs.WriteIntoReserve(ctx, id, data)
 }
 
-func (r *reclaimer) isFull() bool { return r.options.Log.IsFull() || r.options.Packs.IsFull() }
+// isFull includes nearly full disks once they have cost held copies, whose space must be freed before the next eviction.
+func (r *reclaimer) isFull() bool {
+	return r.options.Log.IsFull() || r.options.Packs.IsFull() || (r.Shard.HasEvictedHeldCopies() && r.options.Packs.IsNearlyFull())
+}
 
 func (r *reclaimer) reclaimIfDue(ctx context.Context) error {
 	policy, interval := steadyPolicy, r.options.PackAge/reclaimRoundsPerPackAge

@@ -51,6 +51,9 @@ func (s Space) GetFreeBytes() uint64 {
 	return subtractOrZero(subtractOrZero(s.AvailableBytes, s.IndexBytes+s.UnflushedBytes), s.ReserveBytes)
 }
 
+// IsLow reports whether less than another reserve is left beyond the reserve.
+func (s Space) IsLow() bool { return s.GetFreeBytes() < s.ReserveBytes }
+
 // GetCompactionBudget returns how much a copy may write before it frees the original.
 func (s Space) GetCompactionBudget() uint64 {
 	return subtractOrZero(s.AvailableBytes, getFloorBytes(s.ReserveBytes))

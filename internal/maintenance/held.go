@@ -1,0 +1,121 @@
+package maintenance
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/scheduler"
+	"github.com/epochstore/epochstore/internal/shard"
+)
+
+const (
+	// firstEvictionShare is the share of a shard's held copies that the first step of a shortage evicts. Each further step doubles it.
+	firstEvictionShare = 1.0 / 8
+	// A step frees space only once its blobs are dropped and its packs rewritten, so the next one waits for that.
+	evictionDelayWhenLow  = releasedBlobTimeout + 3*blobInterval
+	evictionDelayWhenFull = blobInterval
+)
+
+// expireHeld deletes the held copies whose retention has ended.
+func (w *worker) expireHeld(ctx context.Context) error {
+	ctx = scheduler.WithClass(ctx, scheduler.ClassMaintenance)
+	for _, hold := range w.Shard.ListHolds() {
+		hasExpired, err := w.hasHoldExpired(ctx, hold)
+		if err == nil && hasExpired {
+			err = w.releaseHeld(ctx, shard.ReleaseHeld{Epoch: hold.Epoch, Below: hold.NextSequence})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *worker) hasHoldExpired(ctx context.Context, hold shard.Hold) (bool, error) {
+	configuration := w.options.GetConfiguration()
+	if configuration.HasUndrainedEpoch() {
+		return false, nil
+	}
+	now, err := w.options.Control.ReadMajorityTime(ctx)
+	if err != nil || !configuration.HasHoldExpired(hold.Epoch, now.Earliest) {
+		return false, err
+	}
+	// The standby has no lease to show that it knows the current epochs and settings.
+	configuration, err = w.options.Control.Refresh(ctx)
+	return err == nil && configuration.HasHoldExpired(hold.Epoch, now.Earliest), err
+}
+
+// releaseHeld deletes the held copies that template selects.
+func (w *worker) releaseHeld(ctx context.Context, template shard.ReleaseHeld) error {
+	var from []byte
+	for {
+		var command *shard.ReleaseHeld
+		err := w.options.Scheduler.RunSlice(ctx, func() (err error) {
+			command, from, err = w.Shard.PlanHeldRelease(template, from)
+			return err
+		})
+		if err == nil && (command.IsLast || len(command.RowKeys) > 0) {
+			err = w.Commit(ctx, command)
+		}
+		if err != nil || command.IsLast {
+			return err
+		}
+	}
+}
+
+// heldEvictor deletes held copies, oldest first, while the disks are nearly full. It never deletes a superseded change.
+type heldEvictor struct {
+	*worker
+	share     float64   // Of the latest step; zero unless space has been low since.
+	evictedAt time.Time // Of that step, on the monotonic clock.
+}
+
+func (e *heldEvictor) evictIfSpaceIsLow(ctx context.Context) error {
+	holds := e.Shard.ListHolds()
+	if len(holds) == 0 {
+		return nil
+	}
+	delay := evictionDelayWhenLow
+	if e.isFull() {
+		delay = evictionDelayWhenFull
+	} else if !e.options.IsSpaceLow() {
+		e.share = 0
+		return nil
+	}
+	if time.Since(e.evictedAt) < delay {
+		return nil
+	}
+	share := min(max(2*e.share, firstEvictionShare), 1)
+	for _, template := range planEviction(holds, share) {
+		template.EvictedAt = e.options.Now().UnixMilli()
+		if err := e.releaseHeld(scheduler.WithClass(ctx, scheduler.ClassIngest), template); err != nil {
+			return err
+		}
+		e.Logger.Warn("evicted held copies because the disks are nearly full", "epoch", template.Epoch, "share", share)
+	}
+	e.share, e.evictedAt = share, time.Now()
+	return nil
+}
+
+// planEviction selects the oldest share of the sequence numbers that holds may still use.
+func planEviction(holds []shard.Hold, share float64) (templates []shard.ReleaseHeld) {
+	countSequences := func(hold shard.Hold) uint64 {
+		if hold.CopyCount == 0 {
+			return 0
+		}
+		return hold.NextSequence - hold.EvictedBelow
+	}
+	var totalCount uint64
+	for _, hold := range holds {
+		totalCount += countSequences(hold)
+	}
+	remainingCount := uint64(math.Ceil(share * float64(totalCount)))
+	for _, hold := range holds {
+		if count := min(remainingCount, countSequences(hold)); count > 0 {
+			templates = append(templates, shard.ReleaseHeld{Epoch: hold.Epoch, Below: hold.EvictedBelow + count})
+			remainingCount -= count
+		}
+	}
+	return templates
+}

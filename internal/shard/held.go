@@ -1,0 +1,132 @@
+package shard
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/object"
+)
+
+//msgp:vartuple heldCopy Hold
+//msgp:ignore holdRule
+
+// After a failover, clients delete and overwrite objects on the basis of stale reads. So that an operator can undo that, a shard
+// keeps a held copy of the content that such a command removes. It is part of the content's retained row, which takes over the
+// body and which a purge deletes. A delete marker hides content without removing it, so the shard holds the marker instead.
+
+// prefixHeldUsage is the row prefix of: hold epoch, bucket -> BucketUsage, which counts markers too.
+const prefixHeldUsage = 'h'
+
+// heldCopy is removed content, or a delete marker. Users removed that content themselves, so unlike a retainedCopy it yields to live bodies.
+type heldCopy struct {
+	Epoch    object.Epoch // Of its Hold.
+	Sequence uint64       // Orders the copies of one Hold by their removal.
+	Record   object.Record
+}
+
+// Hold describes the held copies that a shard stores under one epoch.
+//
+// Invariant: CopyCount and ByteCount equal the sums of that epoch's prefixHeldUsage rows, and
+// every copy has a Sequence in [EvictedBelow, NextSequence).
+type Hold struct {
+	Epoch                      object.Epoch
+	CopyCount, ByteCount       int64
+	NextSequence, EvictedBelow uint64
+	EvictedCount, EvictedBytes int64 // Deleted early for lack of space.
+	EvictedAt                  int64 // Unix milliseconds, of the latest eviction.
+}
+
+// holdRule says what the current command holds. The zero holdRule holds nothing.
+type holdRule struct {
+	epoch        object.Epoch // Content of this or an earlier epoch is held, under this one.
+	skipsMarkers bool
+}
+
+func (s *state) searchHolds(epoch object.Epoch) (index int, found bool) {
+	return slices.BinarySearchFunc(s.Holds, epoch, func(hold Hold, epoch object.Epoch) int { return cmp.Compare(hold.Epoch, epoch) })
+}
+
+func makeHeldUsageKey(epoch object.Epoch, bucket object.BucketID) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32([]byte{prefixHeldUsage}, uint32(epoch)), uint64(bucket))
+}
+
+func decodeHeldUsageBucket(rowKey []byte) object.BucketID {
+	return object.BucketID(binary.BigEndian.Uint64(rowKey[1+4:]))
+}
+
+func isDeleteMarker(record *object.Record) bool {
+	return record.IsVisible() && record.Content.Flags.IsDeleteMarker()
+}
+
+// holdReplaced holds what the replacement of row by record removes or hides. Purged content is never held,
+// because row.Record includes the prefix tombstones. It may set row.IsRetained, so that the retained row gets the body.
+func (tx *transaction) holdReplaced(row *recordRow, record *object.Record) error {
+	if tx.hold.epoch == 0 || !row.key.IsObjectOrVersion() {
+		return nil
+	}
+	previous := &row.Record
+	isReplaced := record.Content.Version != previous.Content.Version
+	if isReplaced && previous.HasContent() && previous.Content.GetOrigin().Epoch <= tx.hold.epoch {
+		if err := tx.holdRecord(row.key, previous); err != nil {
+			return err
+		}
+		row.IsRetained = true
+	}
+	isNewMarker := isDeleteMarker(record) && (isReplaced || !isDeleteMarker(previous))
+	if isNewMarker && !tx.hold.skipsMarkers {
+		return tx.holdRecord(row.key, record)
+	}
+	return nil
+}
+
+// holdRecord stores a held copy of record, which has the given key, unless there is one. A restored object is private, so the copy has no grants.
+func (tx *transaction) holdRecord(key object.Key, record *object.Record) error {
+	retained, err := tx.loadRetained(makeRetainedKey(key, record.Content.Version))
+	if err != nil || retained.Held != nil {
+		return err
+	}
+	index, found := tx.state.searchHolds(tx.hold.epoch)
+	if !found {
+		tx.state.Holds = slices.Insert(tx.state.Holds, index, Hold{Epoch: tx.hold.epoch})
+	}
+	hold := &tx.state.Holds[index]
+	retained.Held = &heldCopy{Epoch: hold.Epoch, Sequence: hold.NextSequence, Record: object.Record{Content: record.Content, Headers: record.Headers, Tags: record.Tags}}
+	hold.NextSequence++
+	tx.setRow(retained.rowKey, &retained.retainedContent, retained.body)
+	return tx.countHeld(retained, 1)
+}
+
+// countHeld records that the held copy of retained was added (increment 1) or deleted (-1).
+func (tx *transaction) countHeld(retained *retainedRow, increment int64) error {
+	held := retained.Held
+	change := BucketUsage{Objects: increment, Bytes: increment * held.Record.Content.Size}
+	index, _ := tx.state.searchHolds(held.Epoch)
+	tx.state.Holds[index].CopyCount += change.Objects
+	tx.state.Holds[index].ByteCount += change.Bytes
+
+	var usage BucketUsage
+	rowKey := makeHeldUsageKey(held.Epoch, object.BucketID(decodePositionKey(retained.rowKey)))
+	if _, err := getValue(tx.batch, rowKey, &usage); err != nil {
+		return err
+	}
+	if usage = usage.Add(change); usage.Objects == 0 {
+		tx.batch.Delete(rowKey)
+	} else {
+		tx.setValue(rowKey, &usage)
+	}
+	return nil
+}
+
+// deleteHeld deletes the held copy of retained, if any, and the row unless it has other copies.
+func (tx *transaction) deleteHeld(retained *retainedRow) error {
+	if retained.Held == nil {
+		return nil
+	}
+	if err := tx.countHeld(retained, -1); err != nil {
+		return err
+	}
+	parts := retained.getContent().Parts
+	retained.Held = nil
+	return tx.storeRemainingCopies(retained, parts)
+}

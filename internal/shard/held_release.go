@@ -1,0 +1,82 @@
+package shard
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
+)
+
+//msgp:vartuple ReleaseHeld
+
+// ReleaseHeld deletes the held copies in the given retained rows, as one step of the
+// release of those of Epoch with a Sequence below Below. It is idempotent and has no result.
+type ReleaseHeld struct {
+	Epoch   object.Epoch
+	Below   uint64
+	RowKeys [][]byte
+	IsLast  bool // No other row has such a copy.
+	// EvictedAt is zero if the copies have expired. Otherwise they make room for live bodies, and it is the time in Unix milliseconds.
+	EvictedAt int64
+}
+
+// GetClusterVersion implements release.VersionedCommand.
+func (*ReleaseHeld) GetClusterVersion() release.ClusterVersion { return release.VersionSettledKeys }
+
+func (c *ReleaseHeld) validate(int64) error { return validateRetainedKeys(c.RowKeys) }
+
+func (c *ReleaseHeld) selectsCopy(held *heldCopy) bool {
+	return held != nil && held.Epoch == c.Epoch && held.Sequence < c.Below
+}
+
+func (c *ReleaseHeld) apply(tx *transaction) (any, error) {
+	index, found := tx.state.searchHolds(c.Epoch)
+	if !found {
+		return nil, nil
+	}
+	hold := &tx.state.Holds[index]
+	previous := *hold
+	for _, rowKey := range c.RowKeys {
+		retained, err := tx.loadRetained(rowKey)
+		if err == nil && c.selectsCopy(retained.Held) {
+			err = tx.deleteHeld(retained)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	if c.IsLast && c.EvictedAt != 0 {
+		hold.EvictedBelow = max(hold.EvictedBelow, c.Below)
+	}
+	switch {
+	case c.EvictedAt == 0 && hold.CopyCount == 0:
+		tx.state.Holds = slices.Delete(tx.state.Holds, index, index+1)
+	case c.EvictedAt != 0 && hold.CopyCount < previous.CopyCount:
+		hold.EvictedCount += previous.CopyCount - hold.CopyCount
+		hold.EvictedBytes += previous.ByteCount - hold.ByteCount
+		hold.EvictedAt = c.EvictedAt
+	}
+	return nil, nil
+}
+
+// PlanHeldRelease returns template with the next rows, and where to continue. from is nil at first. template.Below
+// must not exceed the NextSequence of a Hold that was listed before, or the scan could miss a copy.
+func (s *Shard) PlanHeldRelease(template ReleaseHeld, from []byte) (command *ReleaseHeld, next []byte, err error) {
+	next, err = s.scanRetainedRows([]byte{prefixRetained}, from, func(rowKey []byte, row *retainedContent) error {
+		if template.selectsCopy(row.Held) {
+			template.RowKeys = append(template.RowKeys, bytes.Clone(rowKey))
+		}
+		return nil
+	})
+	template.IsLast = next == nil
+	return &template, next, err
+}
+
+// ListHolds returns the shard's holds in the order of their epochs. The caller must not modify the result.
+func (s *Shard) ListHolds() []Hold { return s.published.Load().Holds }
+
+// HasEvictedHeldCopies reports whether one of the shard's holds has lost copies for lack of space.
+func (s *Shard) HasEvictedHeldCopies() bool {
+	return slices.ContainsFunc(s.ListHolds(), func(hold Hold) bool { return hold.EvictedCount > 0 })
+}

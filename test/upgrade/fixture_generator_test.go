@@ -38,10 +38,12 @@ func TestGenerateFixture(t *testing.T) {
 	}
 	t.Run("1.0.0", func(t *testing.T) { generateFixture(t, "1.0.0", (*releasedCluster).runScenario) })
 	t.Run("1.1.0", func(t *testing.T) { generateFixture(t, "1.1.0", (*releasedCluster).runVersionedScenario) })
+	t.Run("1.2.0", func(t *testing.T) { generateFixture(t, "1.2.0", (*releasedCluster).runKeyUnitScenario) })
 }
 
 // generateFixture writes the archive of release. It holds no certificate and no TLS key.
 func generateFixture(t *testing.T, release string, runScenario func(*releasedCluster, *manifest)) {
+	lockFixturePorts(t)
 	c := &releasedCluster{t: t, directory: t.TempDir()}
 	m := &manifest{Keys: map[string]accessKey{}, UploadIDs: map[string]string{}}
 	runScenario(c, m)

@@ -159,11 +159,18 @@ func checkCatalog(root client, m manifest) {
 func checkObjects(c client, expected map[string]objectState) {
 	t := c.t
 	t.Helper()
-	var listed []string
-	for _, key := range listElements(t, c.requireSuccess(http.MethodGet, "photos?list-type=2", "").body, "Key") {
-		listed = append(listed, "photos/"+key)
+	paths := slices.Sorted(maps.Keys(expected))
+	var buckets, listed []string
+	for _, path := range paths {
+		bucket, _, _ := strings.Cut(path, "/")
+		buckets = append(buckets, bucket)
 	}
-	if paths := slices.Sorted(maps.Keys(expected)); !slices.Equal(listed, paths) {
+	for _, bucket := range slices.Compact(buckets) {
+		for _, key := range listElements(t, c.requireSuccess(http.MethodGet, bucket+"?list-type=2", "").body, "Key") {
+			listed = append(listed, bucket+"/"+key)
+		}
+	}
+	if !slices.Equal(listed, paths) {
 		t.Errorf("%s lists %v, expected %v", c.endpoint, listed, paths)
 	}
 	for path, state := range expected {

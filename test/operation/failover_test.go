@@ -50,6 +50,7 @@ func TestAutomaticFailover(t *testing.T) {
 }
 
 func TestForcedFailoverStillDrains(t *testing.T) {
+	t.Parallel()
 	cluster := testcluster.Start(t, devcluster.Options{})
 	load := startLoad(t, cluster, cluster.NewDriver(a), nil, routeAnywhere)
 	cluster.CutLink()

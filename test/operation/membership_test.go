@@ -77,6 +77,7 @@ func TestRemovedNodeDeniesNoValidKeyWhileItStops(t *testing.T) {
 }
 
 func TestLostNodeIsReplacedAutomatically(t *testing.T) {
+	t.Parallel()
 	cluster := testcluster.Start(t, devcluster.Options{NodeCount: 4})
 	load := startLoad(t, cluster, cluster.NewDriver(a), nil, routeToLastNode)
 	cluster.RunCommand("settings", "--repair-delay", "5s")
@@ -95,6 +96,7 @@ func TestLostNodeIsReplacedAutomatically(t *testing.T) {
 }
 
 func TestPrimarySurvivesTheWitnessAfterALongOutage(t *testing.T) {
+	t.Parallel()
 	cluster := testcluster.Start(t, devcluster.Options{})
 	load := startLoad(t, cluster, cluster.NewDriver(a), nil, routeToLastNode)
 	cluster.RunCommand("settings", "--repair-delay", "5s")

@@ -40,6 +40,7 @@ func checkRebuiltHistory(cluster *testcluster.Cluster, driver *workload.Driver) 
 }
 
 func TestRebuildADestroyedPrimary(t *testing.T) {
+	t.Parallel()
 	cluster := testcluster.Start(t, devcluster.Options{})
 	load := startLoad(t, cluster, cluster.NewDriver(a), nil, routeAnywhere)
 	cluster.CutLink()
@@ -67,6 +68,7 @@ func TestRebuildADestroyedPrimary(t *testing.T) {
 }
 
 func TestRetiredClusterStopsWhenItReturns(t *testing.T) {
+	t.Parallel()
 	cluster := testcluster.Start(t, devcluster.Options{})
 	load := startLoad(t, cluster, cluster.NewDriver(a), nil, routeToLastNode)
 	retired := cluster.ListNodes(b)
@@ -87,6 +89,7 @@ func TestRetiredClusterStopsWhenItReturns(t *testing.T) {
 }
 
 func TestClusterRestoredFromOldDisksDoesNotServe(t *testing.T) {
+	t.Parallel()
 	cluster := testcluster.Start(t, devcluster.Options{})
 	load := startLoad(t, cluster, cluster.NewDriver(a), nil, routeAnywhere)
 	nodes := cluster.ListNodes(a)

@@ -1,15 +1,15 @@
 # admin5-01-unseen: Control voters on backups serve the old catalog while no node with a newer one reaches them
 
 - Class: LOSS
-- State: open
+- State: remainder outside the fault model
 - Found by: a review of the fix for admin5-01
-- Test: `TestControlVotersOnBackupsWaitForStoppedNodes` (internal/tools/simulation)
-- Cost: none
-- Known issue: If most control voters start on backups while every node with a newer control state is stopped or cut off, or below cluster version 3, changes to buckets, policies and keys since the backups are lost, and a new bucket can hold the objects of a lost one. Start voters on empty disks, never on backups, and run `control recover`.
+- Test: `TestControlVotersOnBackupsWaitForStoppedNodes`, `TestReturningNodeKeepsAndReportsTheControlStateThatSnapshotsLost` (test/simulation)
+- Cost: after a restore of most voters, the first start needs every member
+- Known issue: If most control voters start on block snapshots without `--restored` while every node with a newer control state is stopped or cut off, changes to buckets, policies and keys since the snapshots are lost, and a new bucket can hold the objects of a lost one. When such a node returns, it keeps its copy and `status` reports it.
 
 The fix for [admin5-01](bug-admin5-01.md) needs a renewal with a higher revision.
 
-**No rule for the voters can fix this.** Take three nodes in each cluster, of which a2 and b2 are no voters, and compare two executions:
+**No rule for the voters can fix this for a block snapshot.** Take three nodes in each cluster, of which a2 and b2 are no voters, and compare two executions:
 
 1. Every node loses power at time T. Later the five voters start, and a2 and b2 stay down.
 2. The voters' disks are copied at T. The group commits a bucket, and every node stops. At the same later time the voters start on the copies, and a2 and b2 stay down.
@@ -18,13 +18,14 @@ In both, the voters have the same bytes on their disks, read the same clocks and
 every committed change, and must serve. A rule that waits for a2 or b2 in the second therefore breaks that promise in the first. A timeout only delays the loss, and a counter or a flag for a graceful stop is copied with the disk.
 The evidence would have to come from the operator, or from storage that no backup includes.
 
-`TestControlVotersServeAfterAPowerLossWithoutTheOtherNodes` runs the first execution, in which the voters accept a bucket and an object. The test above runs the second, in which they serve a catalog without the lost bucket. The code is unchanged.
+`TestControlVotersServeAfterAPowerLossWithoutTheOtherNodes` runs the first execution, in which the voters accept a bucket and an object. 
 
-The argument covers the time until a node with a newer copy returns. It does not rule out a better report after that, or bucket IDs that a rollback cannot repeat. Those would change every renewal or every bucket creation, and were not built.
+**Fix for restored files and `--restored`.** Such voters [know that they are copies](restored-disks.md), and elect no leader until every member has answered. A leader that then lacks a member's revision serves nothing until `control recover`.
 
-The rest follows from the code, and was not run:
+**Detection for snapshots.** A node that returns while its revision is still the higher one stops the group. Once the group has reached that revision, the terms expose the rollback, and `status` reports `ControlChangesLost`.
+That needs cluster version 4, and fewer than 32 terms with changes since the node's revision.
 
-- A node that returns while its revision is still the higher one stops the group. `control recover` then takes that node's copy, and the changes since the rollback can be lost.
-- Once the group has passed that revision, nothing reports the rollback.
+These follow from the code, and were not run:
+
 - A backup from before a forced failover or a recovery belongs to the replaced group, whose revisions are not compared with those of the later one.
-- Nodes that were added after the backups are unknown to the voters, so their renewals may not arrive.
+- Nodes that were added after the backups are unknown to the voters, which do not wait for them.

@@ -1,11 +1,11 @@
 # fencing-11-unrecorded: A rollback loses writes if the exclusion of a replica reached no control voter
 
 - Class: LOSS
-- State: open
+- State: remainder outside the fault model
 - Found by: a review of the fix for fencing-11-window
-- Test: `TestRollbackAfterAnUnrecordedExclusionWaitsForTheAbsentReplica` (internal/multiraft)
-- Cost: none
-- Known issue: A shard can lose the writes of a few seconds if one replica fails while no control voter outside the shard can be reached, the other two fail within those seconds, one of these is rolled back, and the other stays down at the next start. The same holds if the voters that were reached all restart within a second or two, or do not answer at that start. If the absent replica returns within minutes, it keeps its data and `status` reports it.
+- Test: `TestRollbackAfterAnUnrecordedExclusionWaitsForTheAbsentReplica`, `TestReturningReplicaKeepsAndReportsTheWritesThatItsGroupLost` (internal/multiraft)
+- Cost: the first start of a restored replica needs both peers
+- Known issue: A shard can lose the writes of a few seconds if one replica fails while no control voter outside the shard can be reached, the other two fail within those seconds, one of these starts on a block snapshot without `--restored`, and the other stays down. If the absent replica returns within minutes, it keeps its data and `status` reports it.
 
 This is the remainder of [fencing-11-window](bug-fencing-11-window.md). A leader waits 0.3 s for a majority of the control voters to receive an exclusion, and then commits without the excluded replica anyway.
 It repeats the exclusion until they have it. They hold it in memory until the control group commits it, normally within two seconds. If it is on no voter that the restarted replica reaches, and neither the log nor
@@ -19,5 +19,7 @@ Each way to close that was rejected, because it blocks users after faults that i
 
 The first attempt at fencing-11-window showed the first two on real processes. A primary without a control quorum loses its lease within 2.5 s, which limits the writes at risk.
 
-The loss is detected instead. A replica that receives an append which contradicts one of its committed entries stops, keeps its data and reports it
+**Fix for restored files and `--restored`.** The replica [knows that it is a copy](restored-disks.md), and no bare quorum confirms it.
+
+For a block snapshot the loss is detected instead. A replica that receives an append which contradicts one of its committed entries stops, keeps its data and reports it
 (`TestReturningReplicaKeepsAndReportsTheWritesThatItsGroupLost`). It cannot notice the loss of entries that it did not know to be committed, nor once a snapshot or a move replaces it.

@@ -1,11 +1,11 @@
 # fencing-12-return: A cluster that returns and fails again unseen lets a rolled-back control voter drop commits
 
 - Class: LOSS
-- State: open
+- State: remainder outside the fault model
 - Found by: a review of the fix for fencing-12-partition
-- Test: `TestControlRollbackAfterAnUnseenReturnLosesNothing` (internal/multiraft)
-- Cost: none
-- Known issue: If one cluster is down, the other is then cut off, the first returns and fails again, and the witness is then restored from a snapshot that predates that return, changes to buckets, policies and keys since the return can be lost. So can those of the second after a partition, or of the unseen return of one voter, if a voter is then rolled back. Start a restored witness with an empty directory instead.
+- Test: `TestControlRollbackAfterAnUnseenReturnLosesNothing`, `TestReturningControlVoterKeepsAndReportsTheWritesThatASnapshotLost` (internal/multiraft)
+- Cost: a restored witness cannot complete a quorum while a cluster is down
+- Known issue: If one cluster is down, the other is then cut off, the first returns and fails again, and the witness then starts on an earlier block snapshot without `--restored`, changes to buckets, policies and keys since the return can be lost. When the first cluster returns, its voters keep their data and `status` reports them.
 
 The running voters last saw the first cluster absent, and the witness's disk has everything that they have. They hold exactly what they would hold if the witness had only been down during that cluster's outage.
 No rule can refuse one start and accept the other. Refusing both would stop all writes until `failover --force` whenever a voter restarts in the first minutes of an outage, before the votes have moved.
@@ -20,4 +20,6 @@ Refusing the commits instead was built: a voter that heard only a bare quorum re
 These follow from the rule itself. An independent test also found that it lost the quorum if a voter was replaced during an outage, which could be fixed.
 The attempt showed that the loss also occurs if a single voter returns unseen, or if the rollback comes within a second of a partition.
 
-Nothing reports this loss unless the returning voters meet an append that contradicts their committed entries, as in [fencing-11-unrecorded](bug-fencing-11-unrecorded.md).
+**Fix for restored files and `--restored`.** The voter [knows that it is a copy](restored-disks.md), and no bare quorum confirms it.
+
+**Detection for snapshots.** The bare quorum elects its leader in a [start term](start-terms.md), so the returning voters find that it lacks their committed entries. They stop and keep their data, as in [fencing-11-unrecorded](bug-fencing-11-unrecorded.md).

@@ -1,11 +1,10 @@
 # fix31-01-moved: a replica that is newer than its peers' backups diverges silently
 
 - Class: LOSS
-- State: open
+- State: fixed
 - Found by: the fix of fix31-01
 - Test: `TestReplicaThatJoinedAfterTheBackupsDoesNotDiverge` (internal/multiraft)
-- Cost: none
-- Known issue: If no control voter has kept its current disk, all earlier replicas of a shard start on backups from before its move to another node, and that node returns on its current disk only after `control recover` or `failover --force`, it can silently lack later writes. Start that node on an empty disk.
+- Cost: longer terms in records and frames
 
 This is the remainder of [fix31-01](bug-fix31-01.md). The test shows it on one Raft group; it was not run on real processes.
 
@@ -13,3 +12,5 @@ This is the remainder of [fix31-01](bug-fix31-01.md). The test shows it on one R
 
 **Attempt.** The minimum term also applies if an assigned replica is absent, which covers old disks that start with the new configuration. Two ways to cover the others were considered and not built.
 Raising the term of a running group would depose its leader, and the entries that it has appended by then would still match. Discarding a replica that a peer does not list as a voter would also discard sound ones beside a lagging peer.
+
+**Fix.** Every voter that starts without a leader takes a [start term](start-terms.md) from its clock, whoever has replied.

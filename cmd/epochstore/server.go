@@ -40,6 +40,7 @@ func newProcessCommand(name, description, defaultNode string, sites ...topology.
 	command := &cobra.Command{Use: name, Short: description, Args: cobra.NoArgs}
 	loadConfig := addConfigFlag(command)
 	nodeName := command.Flags().String("node", defaultNode, "`name` of this node in the configuration")
+	isDiskRestored := command.Flags().Bool("restored", false, "the data directory is a snapshot of a volume, a file system or a virtual machine; pass it at the first start on that snapshot")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		id, err := topology.ParseNodeID(*nodeName)
 		if err != nil {
@@ -52,7 +53,7 @@ func newProcessCommand(name, description, defaultNode string, sites ...topology.
 		if err != nil {
 			return err
 		}
-		return runNode(command.Context(), node.Options{Config: file, ID: id})
+		return runNode(command.Context(), node.Options{Config: file, ID: id, IsDiskRestored: *isDiskRestored})
 	}
 	return command
 }

@@ -74,17 +74,6 @@ func (c *Configuration) RequestStandbyReconciliation() {
 	}
 }
 
-// getMinTerm returns the multiraft.Assignment.MinTerm of shard, which is zero unless ForcedIncarnation is its latest incarnation.
-func (c *Cluster) getMinTerm(shard topology.ShardID) uint32 {
-	// Successive values of ForcedIncarnation differ by about forcedEpochGap or more, which leaves a million terms for each.
-	// The upper limit keeps later elections from overflowing into the incarnation of the Raft term.
-	const termsPerIncarnation, maxMinTerm = 1 << 10, 1 << 31
-	if c.GetShardIncarnation(shard) != c.ForcedIncarnation {
-		return 0
-	}
-	return uint32(min(uint64(c.ForcedIncarnation)*termsPerIncarnation, maxMinTerm))
-}
-
 // CheckReconciled returns an error if cluster is the standby and has Reconciling set.
 func (c *Configuration) CheckReconciled(cluster topology.Site) error {
 	if cluster != c.GetPrimary().GetPeer() || !c.Clusters[cluster].Reconciling {

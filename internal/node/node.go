@@ -93,7 +93,7 @@ func startComponents(options Options, self config.Node) (*Node, error) {
 	if options.ID.GetSite() == topology.Witness {
 		steps = []func() error{n.loadCertificates, n.checkFirstReleaseHasStopped, n.openStorage, n.openRaftHost, n.startDiskMonitor, n.startErasure, n.joinPeers, n.serveAdmin}
 	}
-	for _, step := range append(steps, n.startQuarantineRemoval, n.corruption.finishStart) {
+	for _, step := range append(steps, n.startTokenReplacement, n.startQuarantineRemoval, n.corruption.finishStart) {
 		if err := step(); err != nil {
 			return nil, errors.Join(n.corruption.attachDamage(err), n.Close())
 		}

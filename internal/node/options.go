@@ -28,10 +28,13 @@ type Options struct {
 	// It must stop the node.
 	OnFatal func(error)
 	Logger  *slog.Logger
+	// IsDiskRestored states that the data directory is a copy, such as a block snapshot, that the disk token does not expose.
+	IsDiskRestored bool
 
 	FS           vfs.FS
-	TLS          *tls.Config     // Defaults to the node's files in certificate_directory.
-	SecretsKey   *pki.SecretsKey // Defaults to the key in certificate_directory, except on a witness.
+	GetFileID    func(path string) (FileID, error) // For the files of FS.
+	TLS          *tls.Config                       // Defaults to the node's files in certificate_directory.
+	SecretsKey   *pki.SecretsKey                   // Defaults to the key in certificate_directory, except on a witness.
 	ListenPeer   transport.ListenFunc
 	DialPeer     transport.DialFunc
 	ListenClient transport.ListenFunc // For the S3 and admin addresses.
@@ -71,6 +74,9 @@ func (o *Options) applyDefaults() {
 	o.SegmentSize = cmp.Or(o.SegmentSize, o.Config.SegmentSize)
 	o.MemoryBytes = cmp.Or(o.MemoryBytes, o.Config.IndexMemoryBytes)
 	o.FS = cmp.Or(o.FS, vfs.Default)
+	if o.GetFileID == nil {
+		o.GetFileID = getFileID
+	}
 	if o.ListenClient == nil {
 		o.ListenClient = transport.ListenTCP
 	}

@@ -53,11 +53,16 @@ func (n *Node) openRaftHost() error {
 		return err
 	}
 
+	isDiskRestored, err := n.detectRestoredDisk()
+	if err != nil {
+		return err
+	}
 	n.host, err = multiraft.Open(multiraft.Options{
 		CheckpointBytes:    segmentsPerCheckpoint * n.log.GetSegmentSize(),
 		Node:               options.ID,
 		Log:                n.log,
 		Store:              n.store,
+		IsDiskRestored:     isDiskRestored,
 		Transport:          n.transport,
 		Scheduler:          n.scheduler,
 		NewStateMachine:    n.newStateMachine,

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"fmt"
 	"maps"
 	"net/http"
 	"slices"
@@ -10,7 +9,6 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/admin/problem"
-	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -71,23 +69,5 @@ func TestControlVotersServeAfterAPowerLossWithoutTheOtherNodes(t *testing.T) {
 		time.Sleep(2 * pastLease)
 		f.requireBucketStatus(topology.ClusterA, http.MethodPut, "later", http.StatusOK)
 		f.putResource("later", "", "content")
-	})
-}
-
-func TestControlVotersOnBackupsWaitForStoppedNodes(t *testing.T) {
-	runBucketTest(t, func(f bucketFixture) {
-		voters, others := f.rollBackVoters()
-		for _, m := range others {
-			m.stop(0)
-		}
-		for _, m := range voters {
-			m.start()
-		}
-		time.Sleep(2 * pastLease)
-		var violation error
-		if configuration, err := f.newOperator(f.config.GetNodes()).DownloadCatalog(f.t.Context()); err == nil && configuration.GetBucket("late") == nil {
-			violation = fmt.Errorf("the control group serves revision %d, which lacks the bucket \"late\"", configuration.Revision)
-		}
-		knownbug.ExpectFailure(f.t, "admin5-01-unseen", violation)
 	})
 }

@@ -211,7 +211,11 @@ func (i *injector) wipeDisk() {
 func (i *injector) rollBackDisk() {
 	m := i.drawMachines(1)[0]
 	backup := m.disk.CrashClone(vfs.CrashCloneCfg{})
-	time.Sleep(drawDuration(i.random, 2*time.Second, pastLease))
+	age := drawDuration(i.random, 2*time.Second, pastLease)
+	if isFileCopy := age%2 == 0; isFileCopy {
+		backup = i.copyFiles(backup)
+	}
+	time.Sleep(age)
 	i.damageDisk(m, "roll back", func() { m.disk = backup })
 }
 

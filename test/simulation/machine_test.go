@@ -29,11 +29,12 @@ const nodeMemoryBytes = 2 << 20
 // machine is the hardware of one node. One goroutine at a time may start and
 // stop it.
 type machine struct {
-	deployment *deployment
-	id         topology.NodeID
-	tls        *tls.Config
-	disk       *vfs.MemFS
-	process    *process // Nil while stopped.
+	deployment      *deployment
+	id              topology.NodeID
+	tls             *tls.Config
+	disk            *vfs.MemFS
+	process         *process // Nil while stopped.
+	hasRestoredFlag bool     // Starts have Options.IsDiskRestored.
 
 	diskFaults  faultinject.DiskFaults
 	diskLatency atomic.Int64 // The longest delay of a file operation, in nanoseconds.
@@ -91,18 +92,20 @@ func (m *machine) start() {
 	m.createMountPoints()
 	p := &process{machine: m, disk: m.disk, host: d.network.GetHost(m.id), failed: make(chan struct{}), crashed: make(chan struct{})}
 	started, err := node.Start(node.Options{
-		Config:       d.config,
-		ID:           m.id,
-		OnFatal:      p.handleFatalError,
-		Logger:       d.logger.With(slog.Any("node", m.id)),
-		FS:           errorfs.Wrap(&faultinject.Disk{FS: logSpaceFS{p.disk, m}, Faults: &m.diskFaults}, errorfs.InjectorFunc(p.interceptFileOperation)),
-		TLS:          m.tls,
-		ListenPeer:   p.listen,
-		DialPeer:     p.dial,
-		ListenClient: p.listen,
-		Now:          func() time.Time { return time.Now().Add(time.Duration(m.clockOffset.Load())) },
-		MemoryBytes:  nodeMemoryBytes,
-		MinCellSize:  minCellSize,
+		Config:         d.config,
+		ID:             m.id,
+		OnFatal:        p.handleFatalError,
+		Logger:         d.logger.With(slog.Any("node", m.id)),
+		FS:             errorfs.Wrap(&faultinject.Disk{FS: logSpaceFS{p.disk, m}, Faults: &m.diskFaults}, errorfs.InjectorFunc(p.interceptFileOperation)),
+		GetFileID:      makeFileIDGetter(p.disk),
+		IsDiskRestored: m.hasRestoredFlag,
+		TLS:            m.tls,
+		ListenPeer:     p.listen,
+		DialPeer:       p.dial,
+		ListenClient:   p.listen,
+		Now:            func() time.Time { return time.Now().Add(time.Duration(m.clockOffset.Load())) },
+		MemoryBytes:    nodeMemoryBytes,
+		MinCellSize:    minCellSize,
 	})
 	if m.isRemovedBy(err) {
 		return

@@ -81,6 +81,7 @@ type LocalReplicas interface {
 	GetWatermarks() multiraft.Watermarks
 	ConfirmWatermarks(stored multiraft.Watermarks)
 	ConfirmVoterMarks(stored multiraft.VoterMarks)
+	MarkWatermarksIncomplete()
 	SkipWatermarks()
 	SetNewShards(shards []multiraft.GroupID)
 }

@@ -67,6 +67,7 @@ func (c *Client) renewLeases(ctx context.Context) {
 				if !c.probeVoters(ctx) || time.Since(startedAt) >= electionLapseTimeout {
 					c.replicas.SkipWatermarks()
 				}
+				c.confirmRestoredVoters(ctx)
 			})
 			continue
 		}
@@ -74,6 +75,9 @@ func (c *Client) renewLeases(ctx context.Context) {
 		c.inheritedWatermarks.CompareAndSwap(request.InheritedWatermarks, nil)
 		c.replicas.SetNewShards(answer.response.NewShards) // It precedes ConfirmWatermarks, which admits proposals.
 		if !areWatermarksConfirmed && !answer.response.AreWatermarksWithheld {
+			if c.GetConfiguration().HasIncompleteWatermarks(c.self.GetSite()) {
+				c.replicas.MarkWatermarksIncomplete()
+			}
 			c.replicas.ConfirmWatermarks(answer.response.StoredWatermarks)
 			c.goroutines.Go(func() { c.confirmVoterMarks(ctx, answer.response.VoterMarks) })
 			areWatermarksConfirmed = true

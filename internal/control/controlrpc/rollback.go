@@ -6,6 +6,7 @@ import (
 	"github.com/epochstore/epochstore/internal/base/wait"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/multiraft"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -33,6 +34,9 @@ func (s *Server) checkRollback(ctx context.Context, group *multiraft.Group) erro
 	s.mutex.Lock()
 	committedRevision := s.committedRevisions[logID]
 	s.mutex.Unlock()
+	if known := s.client.GetConfiguration(); logID != "" && known.GetLogID() == logID && known.ClusterVersion >= release.VersionKeyUnits {
+		committedRevision = max(committedRevision, known.Revision) // The node's own renewal may predate that adoption.
+	}
 	if applied.Revision < committedRevision {
 		if wait.ForCallback(ctx, group.ReadIndex) != nil {
 			return control.ErrNotLeader

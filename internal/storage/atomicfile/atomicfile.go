@@ -23,11 +23,19 @@ func Read(fileSystem vfs.FS, path string) ([]byte, error) {
 
 // Write replaces the file at path durably. Its directory must exist.
 func Write(fileSystem vfs.FS, path string, content []byte) error {
+	return WriteGenerated(fileSystem, path, func(string) ([]byte, error) { return content, nil })
+}
+
+// WriteGenerated is Write for content that depends on the new file, which is at temporaryPath while generate runs.
+func WriteGenerated(fileSystem vfs.FS, path string, generate func(temporaryPath string) ([]byte, error)) error {
 	file, err := fileSystem.Create(path+TemporarySuffix, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(content)
+	content, err := generate(path + TemporarySuffix)
+	if err == nil {
+		_, err = file.Write(content)
+	}
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}

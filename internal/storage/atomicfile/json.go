@@ -16,17 +16,26 @@ const checksumPrefix = `,"crc32c":`
 // ErrCorrupt means that a file is not valid JSON, or does not match its checksum.
 var ErrCorrupt = errors.New("corrupt")
 
-// WriteJSON is Write for a value that encodes as a non-empty JSON object. It adds a checksum, which releases up to 1.1.0 ignore.
+// WriteJSON is Write for the result of EncodeJSON.
 func WriteJSON(fileSystem vfs.FS, path string, value any) error {
+	encoded, err := EncodeJSON(value)
+	if err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	return Write(fileSystem, path, encoded)
+}
+
+// EncodeJSON encodes value, which must be a non-empty JSON object. It adds a checksum, which releases up to 1.1.0 ignore.
+func EncodeJSON(value any) ([]byte, error) {
 	encoded, err := json.Marshal(value)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	members, isObject := bytes.CutSuffix(encoded, []byte("}"))
 	if !isObject || len(members) == 1 {
-		return fmt.Errorf("the value for %s encodes as %.20s, expected a non-empty JSON object", path, encoded)
+		return nil, fmt.Errorf("the value encodes as %.20s, expected a non-empty JSON object", encoded)
 	}
-	return Write(fileSystem, path, append(members, formatTrailer(members)...))
+	return append(members, formatTrailer(members)...), nil
 }
 
 // ReadJSON decodes the file at path into value. It accepts a file without a checksum, as releases up to 1.1.0 write it.

@@ -27,7 +27,7 @@ func newRootCommand() *cobra.Command {
 
 	// Operation.
 	root.AddCommand(newFailoverCommand(), newSwitchoverCommand(), newRebuildCommand(), newShardCommand(), newControlCommand())
-	root.AddCommand(newNodeCommand(), newDiskCommand(), newCompactCommand(), newUserCommand(), newEncryptSecretsCommand(), newAllowStaleReadsCommand(), newSettingsCommand(), newPurgeCommand())
+	root.AddCommand(newNodeCommand(), newDiskCommand(), newCompactCommand(), newUserCommand(), newBucketCommand(), newEncryptSecretsCommand(), newAllowStaleReadsCommand(), newSettingsCommand(), newPurgeCommand())
 	root.AddCommand(newStatusCommand(), newUsageCommand(), newInspectCommand(), newVerifyCommand(), newDrainReportCommand(), newRestoreCommand())
 
 	// Measurement and testing.

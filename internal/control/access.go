@@ -79,16 +79,21 @@ func (b *Bucket) MayHaveWritten(writer, storedOwner object.UserID) bool {
 	return storedOwner == writer || storedOwner == b.Owner && (b.Ownership == BucketOwnerPreferred || b.GetEffectiveOwner(writer) == b.Owner)
 }
 
-// HasSamePermissions reports whether two states of a bucket have the same ACL, policy, public access block and ownership controls.
+// HasSamePermissions reports whether two states of a bucket have the same ACL, policy, public access block, ownership controls
+// and consistency. These decide which requests are refused.
 func (b *Bucket) HasSamePermissions(other *Bucket) bool {
-	return b == other ||
-		slices.Equal(b.Grants, other.Grants) && b.Policy.Equal(other.Policy) && b.PublicAccessBlock == other.PublicAccessBlock && b.Ownership == other.Ownership
+	if b == other {
+		return true
+	}
+	return slices.Equal(b.Grants, other.Grants) && b.Policy.Equal(other.Policy) && b.PublicAccessBlock == other.PublicAccessBlock &&
+		b.Ownership == other.Ownership && b.IsStrict == other.IsStrict
 }
 
 // ChangesPermissions reports whether s replaces a setting that HasSamePermissions compares.
 func (s *Submission) ChangesPermissions() bool {
 	return slices.Contains([]reflect.Type{
 		reflect.TypeFor[SetBucketGrants](), reflect.TypeFor[SetBucketPolicy](), reflect.TypeFor[SetPublicAccessBlock](), reflect.TypeFor[SetObjectOwnership](),
+		reflect.TypeFor[SetBucketConsistency](),
 	}, commandTypes[s.Name])
 }
 

@@ -26,6 +26,7 @@ type Bucket struct {
 	Ownership         ObjectOwnership   `json:"ownership,omitempty"`
 	Lifecycle         lifecycle.Rules   `json:"lifecycle,omitempty"`
 	LifecycleRevision uint64            `json:"lifecycle_revision,omitempty"` // The CatalogRevision that set Lifecycle.
+	IsStrict          bool              `json:"is_strict,omitempty"`          // See ConsistencyStrict.
 
 	Revisions SettingRevisions `json:"revisions,omitzero"`
 	// PredecessorDate, in Unix seconds, bounds the dates that a deleted bucket of this name gave. It is zero if there was none.

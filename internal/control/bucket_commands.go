@@ -64,7 +64,7 @@ func (b CreateBucket) apply(c *Configuration, now time.Time) error {
 	}
 	bucket := Bucket{
 		ID: object.BucketID(c.CatalogRevision + 1), Name: b.Name, Owner: b.Owner, CreatedAt: now, Grants: b.Grants, Ownership: b.Ownership,
-		PredecessorDate: c.RecentDeletions.findLastDate(b.Name),
+		PredecessorDate: c.RecentDeletions.findLastDate(b.Name), IsStrict: c.Settings.DefaultConsistency == ConsistencyStrict,
 	}
 	if b.StoresEpoch && c.HasUndrainedEpoch() {
 		bucket.CreationEpoch = c.Epoch

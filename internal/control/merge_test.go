@@ -41,10 +41,10 @@ var mergeClasses = map[reflect.Type]fieldClasses{
 		kept:     []string{"BodyWriteOffs", "Reconciling"},
 		reset:    []string{"Health"},
 	},
-	reflect.TypeFor[Settings]():    {merged: []string{"AutomaticFailover", "RepairDelay", "MinDrainRate", "MaxFailoverLag", "Retention", "ErasureDeadline"}},
-	reflect.TypeFor[EpochRecord](): {combined: []string{"WrittenOffShards"}, kept: []string{"Epoch", "Reason", "State", "ActivatedAt", "DrainedAt", "LatestDate"}},
+	reflect.TypeFor[Settings]():    {merged: []string{"AutomaticFailover", "RepairDelay", "MinDrainRate", "MaxFailoverLag", "Retention", "ErasureDeadline", "DefaultConsistency"}},
+	reflect.TypeFor[EpochRecord](): {combined: []string{"WrittenOffShards"}, kept: []string{"Epoch", "Reason", "State", "ActivatedAt", "DrainedAt", "AbandonedAt", "LatestDate"}},
 	reflect.TypeFor[Bucket](): {
-		merged: []string{"Grants", "CORS", "Versioning", "VersioningRevision", "Policy", "PublicAccessBlock", "Ownership", "Lifecycle", "LifecycleRevision", "Revisions"},
+		merged: []string{"Grants", "CORS", "Versioning", "VersioningRevision", "Policy", "PublicAccessBlock", "Ownership", "Lifecycle", "LifecycleRevision", "IsStrict", "Revisions"},
 		kept:   []string{"ID", "Name", "PredecessorDate", "CreationEpoch", "Owner", "CreatedAt"},
 		reset:  []string{"Deleting", "DeletionRevision"},
 	},
@@ -76,8 +76,9 @@ func (s *testState) changeEveryMergedField() {
 	photos, nodes := s.GetBucket("photos").GetReference(), newNodes(a, 3, 5)
 	public := require.Value(policy.Parse(`{"Statement": {"Effect": "Allow", "Principal": "*", "Action": "s3:GetObject", "Resource": "arn:aws:s3:::photos/*"}}`, "photos", nil))
 	deleted := s.createBucket("deleted").GetReference()
-	s.applyCommands(RaiseClusterVersion{Revision: s.Revision, Version: release.VersionKeyUnits}, RecordServing{},
-		ChangeSettings{new(false), new(time.Hour), new(5000), new(time.Hour), new(time.Hour), new(time.Hour)},
+	s.applyCommands(RaiseClusterVersion{Revision: s.Revision, Version: release.VersionSettledKeys}, RecordServing{},
+		ChangeSettings{new(false), new(time.Hour), new(5000), new(time.Hour), new(time.Hour), new(time.Hour), new(ConsistencyStrict)},
+		SetBucketConsistency{Bucket: photos, Consistency: ConsistencyStrict},
 		SetBucketGrants{Bucket: photos, Grants: []object.Grant{{Grantee: "ann"}}}, SetBucketCORS{Bucket: photos, Rules: []CORSRule{{ID: "rule"}}},
 		SetBucketVersioning{Bucket: photos, Status: VersioningEnabled}, SetBucketPolicy{Bucket: photos, Policy: public},
 		SetPublicAccessBlock{Bucket: photos, Block: PublicAccessBlock{IsConfigured: true}}, SetObjectOwnership{Bucket: photos, Ownership: ObjectWriter},

@@ -3,6 +3,8 @@ package control
 import (
 	"cmp"
 	"time"
+
+	"github.com/epochstore/epochstore/internal/release"
 )
 
 // Settings holds the options that an operator can change at run time.
@@ -21,6 +23,8 @@ type Settings struct {
 	Retention time.Duration `json:"retention,omitempty"`
 	// ErasureDeadline is zero until an operator sets it. Read it with GetErasureDeadline.
 	ErasureDeadline time.Duration `json:"erasure_deadline,omitempty"`
+	// DefaultConsistency is that of new buckets. It is empty until an operator sets it. Read it with GetDefaultConsistency.
+	DefaultConsistency Consistency `json:"default_consistency,omitempty"`
 }
 
 // ChangeSettings sets the fields of Settings that are not nil.
@@ -31,12 +35,28 @@ type ChangeSettings struct {
 	Retention         *time.Duration
 	MaxFailoverLag    *time.Duration
 	ErasureDeadline   *time.Duration
+
+	DefaultConsistency *Consistency `json:",omitempty"`
+}
+
+// GetClusterVersion implements release.VersionedCommand.
+func (s ChangeSettings) GetClusterVersion() release.ClusterVersion {
+	if s.DefaultConsistency != nil {
+		return release.VersionSettledKeys
+	}
+	return release.VersionInitial
 }
 
 func (s ChangeSettings) apply(c *Configuration, _ time.Time) error {
 	c.recordSettingChanges(s)
 	if s.AutomaticFailover != nil {
 		c.Settings.AutomaticFailover = *s.AutomaticFailover
+	}
+	if s.DefaultConsistency != nil {
+		if err := s.DefaultConsistency.Validate(); err != nil {
+			return err
+		}
+		c.Settings.DefaultConsistency = *s.DefaultConsistency
 	}
 	return cmp.Or(
 		changeSetting(&c.Settings.RepairDelay, s.RepairDelay, minRepairDelay, "repair delay %v is below the minimum of %v"),

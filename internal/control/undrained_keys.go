@@ -33,6 +33,19 @@ func (u UndrainedKeys) Equal(other UndrainedKeys) bool {
 
 // FindUndrainedKeys returns the objects of bucket that the undrained epochs may have changed.
 func (c *Configuration) FindUndrainedKeys(bucket *Bucket) UndrainedKeys {
+	return c.findUndrainedKeys(bucket, 0)
+}
+
+// FindUnsettledKeys returns the objects of bucket that a drain may still change in cluster, which has the changes of its own epochs.
+func (c *Configuration) FindUnsettledKeys(bucket *Bucket, cluster topology.Site) UndrainedKeys {
+	if c.HasUndrainedSkippedEpoch() { // The owners and the backlogs of skipped epochs are unknown.
+		return UndrainedKeys{IsWholeBucket: bucket.CreationEpoch < c.Epoch}
+	}
+	return c.findUndrainedKeys(bucket, cluster)
+}
+
+// findUndrainedKeys ignores the epochs of ignoredOwner, which may be zero.
+func (c *Configuration) findUndrainedKeys(bucket *Bucket, ignoredOwner topology.Site) UndrainedKeys {
 	if !c.HasUndrainedEpoch() {
 		return UndrainedKeys{}
 	}
@@ -41,10 +54,11 @@ func (c *Configuration) FindUndrainedKeys(bucket *Bucket) UndrainedKeys {
 		if c.Epochs[index].State != EpochUndrained {
 			continue
 		}
-		lastEpoch, summary := c.getLastCoveredEpoch(index), c.BacklogSummaries[topology.GetOwner(c.Epochs[index].Epoch)]
+		owner := topology.GetOwner(c.Epochs[index].Epoch)
+		lastEpoch, summary := c.getLastCoveredEpoch(index), c.BacklogSummaries[owner]
 		keys.IsWholeBucket = false
 		switch {
-		case bucket.CreationEpoch > lastEpoch:
+		case owner == ignoredOwner, bucket.CreationEpoch > lastEpoch:
 		case summary.Through < lastEpoch || summary.Keys.ContainsWholeBucket(bucket.ID):
 			return UndrainedKeys{IsWholeBucket: true}
 		default:

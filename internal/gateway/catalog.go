@@ -27,7 +27,7 @@ func (g *Gateway) RefreshCatalog(ctx context.Context) (*control.Configuration, e
 // ConfirmBucket validates bucket for an answer that reads no shard. Unlike
 // RefreshCatalog, it works without the control group if bucket is current.
 func (g *Gateway) ConfirmBucket(ctx context.Context, bucket Bucket) error {
-	if _, err := g.HeadObject(ctx, bucket, bucket.Name); !errors.Is(err, ErrNoSuchKey) {
+	if _, err := g.HeadObject(ctx, bucket, bucket.Name); !errors.Is(err, ErrNoSuchKey) && !errors.Is(err, ErrStrictUnsettled) {
 		return err
 	}
 	return nil

@@ -28,6 +28,10 @@ var (
 	errStagedElsewhere    = errors.New("the body was staged in the previous primary")
 )
 
+func isRepeatable(err error) bool {
+	return errors.Is(err, errStaleConfiguration) || errors.Is(err, errBucketDeleting) || errors.Is(err, errStagedElsewhere) || errors.Is(err, errEvidenceNeeded)
+}
+
 // CheckWritable returns the error, if any, that a write would get before it
 // reads its body.
 func (g *Gateway) CheckWritable(ctx context.Context) error {
@@ -84,20 +88,23 @@ func (g *Gateway) sendLargeBody(ctx context.Context, bucket Bucket, id topology.
 
 // sendUntilFinal repeats write after each failure that a fresh configuration can remove.
 func (g *Gateway) sendUntilFinal(ctx context.Context, bucket Bucket, id topology.ShardID, write *pendingWrite, body *storedBody) (WriteResult, error) {
+	var evidence strictEvidence
 	for attemptCount := 1; ; attemptCount++ {
-		result, err := g.sendWrite(ctx, bucket, id, write, body)
+		result, err := g.sendWrite(ctx, bucket, id, write, body, &evidence)
 		switch {
 		case err == nil:
 			return result, nil
 		case errors.Is(err, ErrOutcomeUnknown):
 			g.unknownOutcomeCount.Add(1)
 			return result, err
-		case !errors.Is(err, errStaleConfiguration) && !errors.Is(err, errBucketDeleting) && !errors.Is(err, errStagedElsewhere):
+		case !isRepeatable(err):
 			return result, err
 		case attemptCount == maxCommitAttempts:
 			return WriteResult{}, newUnavailableError(err)
 		case errors.Is(err, errStagedElsewhere):
 			err = g.restageBlob(ctx, write.Key, body)
+		case errors.Is(err, errEvidenceNeeded):
+			err = g.fetchEvidence(ctx, bucket, write, &evidence)
 		default:
 			if attemptCount > 1 {
 				time.Sleep(commitRetryDelay)
@@ -111,7 +118,7 @@ func (g *Gateway) sendUntilFinal(ctx context.Context, bucket Bucket, id topology
 }
 
 // sendWrite sends write to shard id under one lease and one request ID.
-func (g *Gateway) sendWrite(ctx context.Context, bucket Bucket, id topology.ShardID, write *pendingWrite, body *storedBody) (WriteResult, error) {
+func (g *Gateway) sendWrite(ctx context.Context, bucket Bucket, id topology.ShardID, write *pendingWrite, body *storedBody, evidence *strictEvidence) (WriteResult, error) {
 	start := time.Now()
 	epoch, err := g.control.AcquireWrite(ctx)
 	if err != nil {
@@ -149,6 +156,10 @@ func (g *Gateway) sendWrite(ctx context.Context, bucket Bucket, id topology.Shar
 	write.Time = g.control.CorrectWriteTime(ctx, g.now()).UnixMilli()
 	address := shardrpc.Address{Cluster: topology.GetOwner(epoch), Shard: id}
 	write.setVersioning(configuration, current.Versioning)
+	lacksEvidence := evidence.isMissing(configuration, current, write.Key, epoch)
+	if lacksEvidence && (evidence.hasFoundNoKey || !write.isStateIndependent()) {
+		return WriteResult{}, errEvidenceNeeded
+	}
 	lease := Lease{Epoch: epoch, Undrained: configuration.HasUndrainedEpoch()}
 	write.IsKeyUnsettled = bucket.isKeyUnsettled(configuration, write.Key.GetObjectKey().Name, epoch)
 	if err := write.setEditRules(lease); err != nil {
@@ -183,6 +194,10 @@ func (g *Gateway) sendWrite(ctx context.Context, bucket Bucket, id topology.Shar
 	}
 	if reply.Status == shard.StatusEpochSealed || reply.Status == shard.StatusBucketFenced {
 		return WriteResult{}, errStaleConfiguration
+	}
+	if lacksEvidence && reply.Status == shard.StatusNoSuchKey {
+		evidence.hasFoundNoKey = true
+		return WriteResult{}, errEvidenceNeeded
 	}
 
 	// A refusal needs the lease too: it is an answer about the current state.

@@ -33,6 +33,7 @@ type Control interface {
 	ReleaseWrite()
 	CorrectWriteTime(ctx context.Context, local time.Time) time.Time
 	BeginRead(ctx context.Context) (controlrpc.RoleStatus, error)
+	ConfirmRead(begun controlrpc.RoleStatus) controlrpc.RoleStatus
 	BeginBucketDeletion(ctx context.Context, bucket *control.Bucket) (*control.Bucket, error)
 	FinishBucketDeletion(ctx context.Context, deleting *control.Bucket, unfenced topology.Site, latestDate int64) error
 	FinishRepeatedDeletion(ctx context.Context, deleting *control.Bucket, unfenced topology.Site, latestDate int64) error

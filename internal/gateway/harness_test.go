@@ -204,6 +204,8 @@ func (c *scriptedControl) BeginRead(context.Context) (controlrpc.RoleStatus, err
 	return controlrpc.RoleStatus{Cluster: c.GetConfiguration().GetPrimary()}, nil
 }
 
+func (*scriptedControl) ConfirmRead(begun controlrpc.RoleStatus) controlrpc.RoleStatus { return begun }
+
 func (c *scriptedControl) BeginBucketDeletion(_ context.Context, bucket *control.Bucket) (*control.Bucket, error) {
 	deleting := &control.Bucket{ID: bucket.ID, Name: bucket.Name, Deleting: true}
 	if c.setBucket(deleting); c.afterDeletionBegins != nil {

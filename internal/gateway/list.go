@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
-	"github.com/epochstore/epochstore/internal/topology"
 )
 
 // ListObjects returns one page of visible objects in key order.
@@ -58,8 +57,8 @@ func (g *Gateway) listEntries(ctx context.Context, bucket Bucket, query ListQuer
 		return page, err
 	}
 	defer g.admission.endListing()
-	err = g.runRead(ctx, bucket, func(cluster topology.Site) (uint64, error) {
-		page, err = g.router.List(ctx, cluster, shardrpc.ListQuery{
+	err = g.runRead(ctx, bucket, func(read readScope) (readEvidence, error) {
+		page, err = g.router.List(ctx, read.cluster, shardrpc.ListQuery{
 			Bucket:    bucket.ID,
 			IsUploads: isUploads,
 			Versions:  scope,
@@ -68,7 +67,7 @@ func (g *Gateway) listEntries(ctx context.Context, bucket Bucket, query ListQuer
 			After:     shardrpc.ListPosition{Name: query.StartAfter, Upload: query.StartAfterUpload, Version: query.StartAfterVersion},
 			Limit:     query.Limit,
 		})
-		return page.Revision, err
+		return readEvidence{page.Revision, read.findListingEpoch()}, err
 	})
 	return page, err
 }

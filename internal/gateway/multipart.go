@@ -33,10 +33,13 @@ func (g *Gateway) CreateUpload(ctx context.Context, bucket Bucket, name string, 
 	return result, err
 }
 
-// GetUpload returns an upload in progress, or ErrNoSuchUpload.
+// GetUpload returns an upload in progress, or ErrNoSuchUpload. The fields of an upload never change, so it need not be settled.
 func (g *Gateway) GetUpload(ctx context.Context, bucket Bucket, name string, id object.UploadID) (Upload, error) {
-	page, err := g.ListParts(ctx, bucket, name, id, 0, 0)
-	return page.Upload, err
+	reply, err := g.readUpload(ctx, bucket, shardrpc.UploadRequest{Key: bucket.makeKey(name), ID: id, IsListing: true})
+	if err := ignoreUnsettledUpload(reply.Upload, err); err != nil {
+		return Upload{}, err
+	}
+	return convertUpload(reply.Upload), nil
 }
 
 // UploadPart stores one part, replacing any part with the same number.
@@ -80,6 +83,11 @@ func (g *Gateway) ListParts(ctx context.Context, bucket Bucket, name string, id 
 
 // AbortUpload discards an upload and its parts.
 func (g *Gateway) AbortUpload(ctx context.Context, bucket Bucket, name string, id object.UploadID) (WriteResult, error) {
+	if bucket.IsStrict { // An undrained epoch may have completed the upload.
+		if _, err := g.ListParts(ctx, bucket, name, id, 0, 0); err != nil {
+			return WriteResult{}, err
+		}
+	}
 	write := g.newWrite(shard.OperationAbortUpload, bucket, name, Condition{})
 	write.UploadID = &id
 	return g.commitWrite(ctx, bucket, write, nil)
@@ -104,14 +112,15 @@ func (g *Gateway) CompleteUpload(ctx context.Context, bucket Bucket, name string
 			break
 		}
 	}
-	if errors.Is(err, ErrNoSuchUpload) || errors.Is(err, ErrPreconditionFailed) {
+	if errors.Is(err, ErrNoSuchUpload) || errors.Is(err, ErrPreconditionFailed) || errors.Is(err, ErrStrictUnsettled) {
 		return g.findCompletion(ctx, bucket, name, id, &completion, result, err)
 	}
 	return result, err
 }
 
 func (g *Gateway) publishUpload(ctx context.Context, bucket Bucket, name string, id object.UploadID, completion *Completion) (WriteResult, error) {
-	reply, err := g.readUpload(ctx, bucket, shardrpc.UploadRequest{Key: bucket.makeKey(name), ID: id, PartLimit: MaxPartCount})
+	reply, readError := g.readUpload(ctx, bucket, shardrpc.UploadRequest{Key: bucket.makeKey(name), ID: id, PartLimit: MaxPartCount})
+	err := ignoreUnsettledUpload(reply.Upload, readError)
 	if err != nil {
 		return WriteResult{}, err
 	}
@@ -131,7 +140,7 @@ func (g *Gateway) publishUpload(ctx context.Context, bucket Bucket, name string,
 			return cmp.Compare(stored.Part.Number, number)
 		})
 		if !found || reply.Parts[position].MD5 != reference.MD5 {
-			return WriteResult{}, fmt.Errorf("part %d: %w", reference.Number, ErrInvalidPart)
+			return WriteResult{}, fmt.Errorf("part %d: %w", reference.Number, cmp.Or(readError, ErrInvalidPart)) // The part may have yet to drain.
 		}
 		stored := &reply.Parts[position]
 		if stored.Part.Size < MinPartSize && index < len(selected)-1 {
@@ -230,9 +239,9 @@ func (c *Completion) computeMD5() [md5.Size]byte {
 }
 
 func (g *Gateway) readUpload(ctx context.Context, bucket Bucket, request shardrpc.UploadRequest) (reply shardrpc.UploadReply, err error) {
-	err = g.runRead(ctx, bucket, func(cluster topology.Site) (uint64, error) {
-		reply, err = g.router.ReadUpload(ctx, g.findAddress(cluster, request.Key), request)
-		return reply.Revision, err
+	err = g.runRead(ctx, bucket, func(scope readScope) (readEvidence, error) {
+		reply, err = g.router.ReadUpload(ctx, g.findAddress(scope.cluster, request.Key), request)
+		return readEvidence{reply.Revision, scope.findUploadEpoch(request.Key, reply.Upload)}, err
 	})
 	if err == nil && reply.Upload == nil {
 		err = ErrNoSuchUpload

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/pack"
@@ -179,19 +180,7 @@ func (o *Object) readPackedBody(ctx context.Context, packed *pack.Address) (err 
 
 // locateObject is readObject that returns the address of a packed body in place of its bytes.
 func (g *Gateway) locateObject(ctx context.Context, bucket Bucket, name string, id object.VersionID, maxBodySize int64) (Object, *pack.Address, error) {
-	var address shardrpc.Address
-	var reply shardrpc.ObjectReply
-	err := g.runRead(ctx, bucket, func(cluster topology.Site) (revision uint64, err error) {
-		key := bucket.makeVersionKey(name, id)
-		address = g.findAddress(cluster, key)
-		configuration := g.control.GetConfiguration() // A drain that ends after the read settles nothing that it returned.
-		reply, err = g.router.ReadObject(ctx, address, key, maxBodySize)
-		bucket.recordSettledEpoch(configuration, key, &reply)
-		bucket.recordPull(reply.Pull)
-		bucket.recordPending(key, reply.Pending)
-		bucket.recordUnpulled(reply.Unpulled)
-		return reply.Revision, err
-	})
+	reply, err := g.readRecord(ctx, bucket, bucket.makeVersionKey(name, id), maxBodySize)
 	if err != nil {
 		return Object{}, nil, err
 	}
@@ -203,29 +192,76 @@ func (g *Gateway) locateObject(ctx context.Context, bucket Bucket, name string, 
 		return Object{}, nil, bucket.newMissingError(name, id, content.GetVersionInfo(), reply.Record.GetLastModified())
 	}
 	if reply.Packed == nil && content.Size <= maxBodySize && content.IsInline() && (int64(len(reply.Body)) != content.Size || object.ComputeCRC(reply.Body) != content.InlineCRC) {
-		return Object{}, nil, fmt.Errorf("%w: the body of version %s from %s does not match its CRC", ErrUnavailable, content.Version, address)
+		return Object{}, nil, fmt.Errorf("%w: the body of version %s from %s does not match its CRC", ErrUnavailable, content.Version, reply.address)
 	}
-	return Object{Record: *reply.Record, gateway: g, address: address, inline: reply.Body, payload: reply.Payload}, reply.Packed, nil
+	return Object{Record: *reply.Record, gateway: g, address: reply.address, inline: reply.Body, payload: reply.Payload}, reply.Packed, nil
 }
 
-// runRead admits one read of bucket and validates its result. read returns the
-// catalog revision that its shards have seen.
-func (g *Gateway) runRead(ctx context.Context, bucket Bucket, read func(topology.Site) (uint64, error)) error {
+// recordReply is the answer of a shard to the read of one record.
+type recordReply struct {
+	shardrpc.ObjectReply
+	address      shardrpc.Address
+	settledEpoch object.Epoch // See readEvidence.
+}
+
+func (g *Gateway) readRecord(ctx context.Context, bucket Bucket, key object.Key, maxBodySize int64) (reply recordReply, err error) {
+	err = g.runRead(ctx, bucket, func(scope readScope) (_ readEvidence, err error) {
+		reply.address = g.findAddress(scope.cluster, key)
+		reply.ObjectReply, err = g.router.ReadObject(ctx, reply.address, key, maxBodySize)
+		reply.settledEpoch = scope.findRecordEpoch(key, &reply.ObjectReply)
+		bucket.recordSettledEpoch(key, reply.settledEpoch)
+		bucket.recordPull(reply.Pull)
+		bucket.recordPending(key, reply.Pending)
+		bucket.recordUnpulled(reply.Unpulled)
+		return readEvidence{reply.Revision, reply.settledEpoch}, err
+	})
+	return reply, err
+}
+
+// readEvidence says how current the result of a read is.
+type readEvidence struct {
+	revision     uint64       // The catalog revision that its shards have seen.
+	settledEpoch object.Epoch // No earlier epoch can change the result.
+}
+
+// runRead admits one read of bucket and validates its result. Every read of a shard passes through it, so none escapes the rules of a strict bucket.
+func (g *Gateway) runRead(ctx context.Context, bucket Bucket, read func(readScope) (readEvidence, error)) error {
 	if err := g.admission.beginRequest(); err != nil {
 		return err
 	}
 	defer g.admission.endRequest()
-	cluster := bucket.Cluster
-	if cluster == 0 {
-		role, err := g.control.BeginRead(ctx)
-		if err != nil {
-			return newUnavailableError(err)
-		}
-		cluster = role.Cluster
+	role, err := g.selectReadRole(ctx, bucket)
+	if err != nil {
+		return err
 	}
-	revision, err := read(cluster)
+	evidence, err := read(readScope{configuration: g.control.GetConfiguration(), bucket: bucket.Bucket, cluster: role.Cluster})
 	if err != nil {
 		return convertError(err)
 	}
-	return g.checkRevision(ctx, bucket, revision)
+	if err := g.checkRevision(ctx, bucket, evidence.revision); err != nil {
+		return err
+	}
+	if bucket.IsStrict {
+		return g.confirmStrictRead(role, evidence.settledEpoch)
+	}
+	return nil
+}
+
+// selectReadRole returns the role under which a read of bucket runs. Unless the bucket is strict, it may have only its Cluster.
+func (g *Gateway) selectReadRole(ctx context.Context, bucket Bucket) (controlrpc.RoleStatus, error) {
+	if bucket.Cluster != 0 && !bucket.IsStrict {
+		return controlrpc.RoleStatus{Cluster: bucket.Cluster}, nil
+	}
+	role, err := g.control.BeginRead(ctx)
+	switch {
+	case err != nil:
+		return role, newUnavailableError(err)
+	case !bucket.IsStrict:
+		return role, nil
+	case role.Role != controlrpc.RolePrimary:
+		return role, ErrStrictNeedsPrimary
+	case bucket.Cluster != 0 && bucket.Cluster != role.Cluster:
+		return role, ErrLeaseEnded
+	}
+	return role, nil
 }

@@ -4,7 +4,9 @@ import (
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/release"
+	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
+	"github.com/epochstore/epochstore/internal/topology"
 )
 
 // settledRead is the evidence of one read: no epoch before epoch can change the record that it returned.
@@ -35,32 +37,67 @@ func (b Bucket) isKeyUnsettled(configuration *control.Configuration, name string
 	return b.Pulls == nil || b.Pulls.GetSettledEpoch(b, name) < epoch
 }
 
-// recordSettledEpoch stores the evidence of a read of key for GetSettledEpoch. configuration must precede the read.
-func (b Bucket) recordSettledEpoch(configuration *control.Configuration, key object.Key, reply *shardrpc.ObjectReply) {
+// recordSettledEpoch stores the evidence of a read of key for GetSettledEpoch.
+func (b Bucket) recordSettledEpoch(key object.Key, epoch object.Epoch) {
 	if b.Pulls == nil {
 		return
 	}
-	read := &settledRead{key: key.GetObjectKey(), epoch: computeSettledEpoch(configuration, b.Bucket, key, reply)}
+	read := &settledRead{key: key.GetObjectKey(), epoch: epoch}
 	for !b.Pulls.settled.CompareAndSwap(read.previous, read) {
 		read.previous = b.Pulls.settled.Load()
 	}
 }
 
-func computeSettledEpoch(configuration *control.Configuration, bucket *control.Bucket, key object.Key, reply *shardrpc.ObjectReply) object.Epoch {
-	if !configuration.HasUndrainedEpoch() {
-		return configuration.Epoch
+// readScope is where a read of bucket runs. configuration precedes the read, because a drain that ends afterwards settles nothing that it returned.
+// Each of its methods returns an epoch such that no earlier one can change the result of that read.
+type readScope struct {
+	configuration *control.Configuration
+	bucket        *control.Bucket
+	cluster       topology.Site
+}
+
+func (s readScope) findListingEpoch() object.Epoch {
+	if s.configuration.FindUnsettledKeys(s.bucket, s.cluster).IsEmpty() {
+		return s.configuration.Epoch
 	}
-	epoch := configuration.DrainedThrough + 1
-	// No register is older than the content. The tombstone of the null version says nothing about the other versions.
-	if record := reply.Record; record != nil && (record.IsVisible() || !key.IsCurrentVersion()) {
-		epoch = max(epoch, record.Content.GetOrigin().Epoch)
+	return s.configuration.DrainedThrough + 1
+}
+
+// findKeyEpoch holds for every record of the object of key, including its open uploads.
+func (s readScope) findKeyEpoch(key object.Key) object.Epoch {
+	if !s.configuration.FindUnsettledKeys(s.bucket, s.cluster).ContainsKey(key) {
+		return s.configuration.Epoch
 	}
-	switch {
-	case configuration.HasUndrainedSkippedEpoch(): // The owners and the backlogs of skipped epochs are unknown.
+	return s.configuration.DrainedThrough + 1
+}
+
+// findUploadEpoch ignores the shard's evidence, because the filter of a backlog has no uploads. upload may be nil.
+func (s readScope) findUploadEpoch(key object.Key, upload *shard.Upload) object.Epoch {
+	if upload == nil {
+		return s.findKeyEpoch(key)
+	}
+	return max(s.findKeyEpoch(key), upload.Record.Content.Version.Epoch)
+}
+
+func (s readScope) findRecordEpoch(key object.Key, reply *shardrpc.ObjectReply) object.Epoch {
+	epoch := s.findKeyEpoch(key)
+	if record := reply.Record; record != nil && s.isContentDecisive(key, record) {
+		epoch = max(epoch, record.Content.GetOrigin().Epoch) // No register is older than the content.
+	}
+	if s.configuration.HasUndrainedSkippedEpoch() { // The owners and the backlogs of skipped epochs are unknown.
 		return epoch
-	case !configuration.FindUndrainedKeys(bucket).ContainsKey(key):
-		return configuration.Epoch
-	default:
-		return max(epoch, reply.SettledEpoch)
 	}
+	return max(epoch, reply.SettledEpoch)
+}
+
+// isContentDecisive reports whether no write that precedes the content of record can change a read of key.
+// The tombstone of the null version says nothing about the other versions.
+func (s readScope) isContentDecisive(key object.Key, record *object.Record) bool {
+	switch {
+	case record.IsVisible():
+		return true
+	case key.IsObject() && s.configuration.HasUndrainedSkippedEpoch(): // The bucket may turn out to be versioned.
+		return record.Content.Flags&object.ContentIsImplicitMarker != 0
+	}
+	return !key.IsCurrentVersion()
 }

@@ -79,8 +79,6 @@ func TestNoReadIsStaleDuringLeaderChange(t *testing.T) {
 // stubPuller makes every request wait for its function.
 type stubPuller func() shardrpc.PullResult
 
-func (stubPuller) GetEpoch() object.Epoch { return 0 }
-
 func (stubPuller) ShouldPull(object.Key) bool { return true }
 
 func (stubPuller) IsSkipped(object.Key) bool { return false }

@@ -104,6 +104,10 @@ func (w *worker) updateFilter(ctx context.Context) error {
 	if err := filter.UnmarshalBinary(reply); err != nil {
 		return err
 	}
+	// The filter lacks the keys that a later leader has merged, so a deposed one must not install it.
+	if err := w.WaitForReadIndex(ctx); err != nil {
+		return err
+	}
 	p.keys.setFilter(filter)
 	return nil
 }
@@ -111,9 +115,6 @@ func (w *worker) updateFilter(ctx context.Context) error {
 func (w *worker) isPeerAvailable() bool {
 	return w.peers.isAvailable(w.ID, w.options.GetConfiguration().Clusters[w.cluster.GetPeer()].Placement[w.ID])
 }
-
-// GetEpoch implements shardrpc.Puller.
-func (p *puller) GetEpoch() object.Epoch { return p.epoch }
 
 // ShouldPull implements shardrpc.Puller.
 func (p *puller) ShouldPull(key object.Key) bool {

@@ -20,11 +20,17 @@ func (s *Service) findSettledEpoch(id topology.ShardID, key object.Key) object.E
 	return w.getPeerShippedVersion().GetLastEndedEpoch() + 1
 }
 
-// hasMergedKey reports whether the peer's backlog lacks key, or its whole unit has merged and no offer of it is pending.
+// hasMergedKey reports whether the peer's backlog cannot change the record of key, nor the current version of its object.
+// Until the filter has arrived, the shard may lack a purge, which changes keys that have no offer of their own.
 func (p *puller) hasMergedKey(key object.Key) bool {
-	if p.keys.contains(key) {
+	if !p.keys.hasFilter() || p.keys.contains(key) {
 		return false
 	}
-	pending, err := p.worker.Shard.FindPending(key)
-	return err == nil && pending == nil
+	// A request that names a version may go on to write a new current one.
+	for _, readKey := range [...]object.Key{key, key.GetObjectKey().MakeVersionKey(object.CurrentVersionID)} {
+		if pending, err := p.worker.Shard.FindPending(readKey); err != nil || pending != nil {
+			return false
+		}
+	}
+	return true
 }

@@ -79,6 +79,12 @@ func (s *staleKeySet) settleKey(hash settledHash) {
 	}
 }
 
+func (s *staleKeySet) hasFilter() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.filter != nil
+}
+
 func (s *staleKeySet) needsFilter() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

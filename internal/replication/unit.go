@@ -123,6 +123,9 @@ func (w *worker) addUnits(ctx context.Context, batch *offerBatch, groups [][]sha
 		if group = batch.deferKey(group, query.Pinned); len(group) == 0 {
 			continue
 		}
+		if !query.SelectsAllChanges() {
+			batch.readEpoch = 0
+		}
 		start := len(batch.merge.Offers)
 		if err != nil || openError != nil || size > maxBatchUnitsSize || w.addUnit(ctx, source, batch, query, group) != nil {
 			for _, dirty := range group {
@@ -249,6 +252,9 @@ func (w *worker) offerUnit(ctx context.Context, r request, s *shipment, due shar
 		bodies, err := w.beginUnitTransfer(ctx, &r, &exchange, &merge)
 		if err != nil {
 			return nil, err
+		}
+		if !query.SelectsAllChanges() {
+			r.readEpoch = 0
 		}
 		floor := merge.Units[0].Floor
 		outcomes, err := w.sendOffers(ctx, r, &merge, bodies)

@@ -121,6 +121,9 @@ func (r *request) hideMissingKey(bucket gateway.Bucket, needed access, err error
 	if errors.Is(err, gateway.ErrNoSuchKey) && !r.mayListKey(bucket, needed.key) {
 		return r.denyRead(bucket, needed)
 	}
+	if errors.Is(err, gateway.ErrStrictUnsettled) && !r.mayListKey(bucket, needed.key) {
+		r.hidesPulls = true
+	}
 	return err
 }
 
@@ -131,6 +134,10 @@ func (r *request) mayListKey(bucket gateway.Bucket, key string) bool {
 // denyRead refuses an access after its record has been read. Only a key that exists is pulled, so the
 // response reports a pull only if the user may list the key, or will have the access once the pull is complete.
 func (r *request) denyRead(bucket gateway.Bucket, needed access) error {
+	if r.mayRefuseAbsentKeys(bucket) && !r.mayListKey(bucket, needed.key) {
+		r.hidesPulls = true
+		return gateway.ErrStrictUnsettled
+	}
 	needed.record = r.pulls.FindPending(bucket, needed.key, needed.versionID)
 	r.hidesPulls = r.hidesPulls || !r.isAllowedForRecord(bucket, needed) && !r.mayListKey(bucket, needed.key)
 	return errAccessDenied

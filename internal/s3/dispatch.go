@@ -107,7 +107,7 @@ func (r *request) serveRequest() (err error) {
 	}
 	for attempt := 1; ; attempt++ {
 		err := r.runOperation()
-		isStale := errors.Is(err, gateway.ErrBucketChanged) || errors.Is(err, gateway.ErrRecordChanged)
+		isStale := errors.Is(err, gateway.ErrBucketChanged) || errors.Is(err, gateway.ErrRecordChanged) || errors.Is(err, gateway.ErrLeaseEnded)
 		if !isStale || attempt == maxAttemptCount || r.hasStartedContent() {
 			return err
 		}
@@ -141,7 +141,7 @@ func (r *request) identifyRequest() (err error) {
 func (r *request) runOperation() error {
 	r.role, r.readRole = controlrpc.RoleStatus{}, controlrpc.RoleStatus{} // The lease of an earlier attempt may have ended.
 	if err := r.authorizeBucket(); err != nil {
-		return err
+		return cmp.Or(r.checkStrictRole(), err)
 	}
 	connection := getConnection(r.http)
 	connection.isBusy.Store(r.identity.User != "" || !r.operation.isWrite())
@@ -155,6 +155,9 @@ func (r *request) runOperation() error {
 		if err == nil {
 			r.reportBucketChange()
 		}
+		return err
+	}
+	if err := r.checkStrictRole(); err != nil {
 		return err
 	}
 	begun, err := r.server.control.BeginRead(r.server.ctx)

@@ -24,8 +24,6 @@ const (
 
 // Puller merges single objects from the other cluster into one shard, ahead of the drain.
 type Puller interface {
-	// GetEpoch returns the epoch below which it pulls changes.
-	GetEpoch() object.Epoch
 	// ShouldPull reports whether the other cluster has returned and may have a change to key that the shard lacks. It does not block.
 	ShouldPull(key object.Key) bool
 	// IsSkipped reports whether a request for key, for which ShouldPull was false, has the result PullSkipped. It does not block.
@@ -74,9 +72,6 @@ func (s *Server) startPullForRead(request *Request, key object.Key) (isWaiting b
 	}
 	go func(request Request) {
 		request.pull, request.unpulled = wait(), local
-		if request.pull == PullMerged {
-			request.pulledEpoch = puller.GetEpoch()
-		}
 		// A leader that was deposed meanwhile must leave the pull to its successor.
 		submitRead(request, s.readWorkers, s.handleReadObject)
 	}(*request)

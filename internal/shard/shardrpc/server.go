@@ -117,11 +117,10 @@ type Request struct {
 	clock       *wallClock
 	incarnation uint32 // Of the shardReference.
 	// readTerm is the term in which a read was admitted, or zero for another request.
-	readTerm    uint64
-	receivedAt  time.Time
-	pull        PullResult
-	pulledEpoch object.Epoch   // The result of Puller.GetEpoch, if pull is PullMerged.
-	unpulled    *object.Record // See ObjectReply.
+	readTerm   uint64
+	receivedAt time.Time
+	pull       PullResult
+	unpulled   *object.Record // See ObjectReply.
 }
 
 // Reply answers the request. It may run on any goroutine and never blocks.

@@ -5,8 +5,8 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-// SettlementLookup returns an epoch such that the shard has merged every change to key that the other cluster made in an earlier one.
-// It returns zero if it has no evidence.
+// SettlementLookup returns an epoch such that the shard has merged every change that the other cluster made in an earlier
+// one to the record of key, and to the current version of its object. It returns zero if it has no evidence.
 type SettlementLookup func(id topology.ShardID, key object.Key) object.Epoch
 
 // SetSettlementLookup makes reads report the result of lookup in ObjectReply.SettledEpoch.
@@ -16,7 +16,7 @@ func (s *Server) SetSettlementLookup(lookup SettlementLookup) { s.settlementLook
 func (s *Server) findSettledEpoch(request *Request, key object.Key) object.Epoch {
 	lookup := s.settlementLookup.Load()
 	if lookup == nil {
-		return request.pulledEpoch
+		return 0
 	}
-	return max(request.pulledEpoch, (*lookup)(request.ID, key))
+	return (*lookup)(request.ID, key)
 }

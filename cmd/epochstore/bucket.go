@@ -1,0 +1,73 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/epochstore/epochstore/internal/config"
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/operator"
+)
+
+func newBucketCommand() *cobra.Command {
+	command := newGroupCommand("bucket", "Show or change the settings of buckets that S3 has no request for")
+	command.AddCommand(newBucketSetCommand(), newBucketListCommand())
+	return command
+}
+
+func newBucketSetCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "set BUCKET",
+		Short: "Change the settings of a bucket",
+		Long: `Change the settings of a bucket. The change is in force on the primary when the command returns.
+
+After a failover, an available bucket answers from the state that the new primary has. A strict
+bucket answers 503 until the old primary's changes to the key have drained, and on the standby.
+Unconditional uploads and deletes succeed in both modes.`,
+		Example: "  epochstore bucket set backups --consistency strict",
+		Args:    cobra.ExactArgs(1),
+	}
+	consistency := command.Flags().String("consistency", "", "`mode` of the bucket while an epoch is undrained: strict or available")
+	asJSON := command.Flags().Bool("json", false, "print JSON")
+	return setOperatorRunner(command, func(command *cobra.Command, client *operator.Operator, _ *config.File, arguments []string) error {
+		var change operator.BucketChange
+		if command.Flags().Changed("consistency") {
+			change.Consistency = new(control.Consistency(*consistency))
+		}
+		if change == (operator.BucketChange{}) {
+			return errors.New("no setting is given; pass --consistency strict or --consistency available")
+		}
+		bucket, err := client.ChangeBucket(command.Context(), arguments[0], change)
+		if err != nil {
+			return err
+		}
+		return printReport(command.OutOrStdout(), bucket, *asJSON, func(bucket operator.BucketDescription) string {
+			return formatBuckets([]operator.BucketDescription{bucket})
+		})
+	})
+}
+
+func newBucketListCommand() *cobra.Command {
+	command := &cobra.Command{Use: "list", Short: "List the buckets of all users and their settings", Args: cobra.NoArgs}
+	asJSON := command.Flags().Bool("json", false, "print JSON")
+	return setOperatorRunner(command, func(command *cobra.Command, client *operator.Operator, _ *config.File, _ []string) error {
+		buckets, err := client.ListBuckets(command.Context())
+		if err != nil {
+			return err
+		}
+		return printReport(command.OutOrStdout(), buckets, *asJSON, formatBuckets)
+	})
+}
+
+func formatBuckets(buckets []operator.BucketDescription) string {
+	var text strings.Builder
+	text.WriteString("BUCKET\tOWNER\tCREATED\tCONSISTENCY\n")
+	for _, bucket := range buckets {
+		fmt.Fprintf(&text, "%s\t%s\t%s\t%s\n", bucket.Name, bucket.Owner, bucket.CreatedAt.Format(time.DateOnly), bucket.Consistency)
+	}
+	return text.String()
+}

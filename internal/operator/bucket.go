@@ -1,0 +1,60 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/control"
+)
+
+// BucketDescription holds the settings of a bucket that an operator changes.
+type BucketDescription struct {
+	Name        string              `json:"name"`
+	Owner       string              `json:"owner"` // The user's name.
+	CreatedAt   time.Time           `json:"created_at"`
+	Consistency control.Consistency `json:"consistency"`
+}
+
+// BucketChange sets the fields of a BucketDescription that are not nil.
+type BucketChange struct {
+	Consistency *control.Consistency
+}
+
+func describeBucket(configuration *control.Configuration, bucket *control.Bucket) BucketDescription {
+	owner := configuration.GetUser(bucket.Owner) // A user who owns a bucket cannot be deleted.
+	return BucketDescription{Name: bucket.Name, Owner: owner.Name, CreatedAt: bucket.CreatedAt, Consistency: bucket.GetConsistency()}
+}
+
+// ListBuckets returns every bucket in order of name.
+func (o *Operator) ListBuckets(ctx context.Context) ([]BucketDescription, error) {
+	configuration, err := o.DownloadCatalog(ctx)
+	if err != nil {
+		return nil, err
+	}
+	buckets := make([]BucketDescription, 0, configuration.CountBuckets())
+	for bucket := range configuration.IterateBuckets() {
+		buckets = append(buckets, describeBucket(configuration, bucket))
+	}
+	return buckets, nil
+}
+
+// ChangeBucket applies change to the named bucket. It returns once every node has either adopted the change or lost its lease.
+func (o *Operator) ChangeBucket(ctx context.Context, name string, change BucketChange) (BucketDescription, error) {
+	configuration, err := o.DownloadCatalog(ctx)
+	if err != nil {
+		return BucketDescription{}, err
+	}
+	bucket := configuration.GetBucket(name)
+	if bucket == nil {
+		return BucketDescription{}, fmt.Errorf("bucket %q does not exist", name)
+	}
+	description := describeBucket(configuration, bucket)
+	if change.Consistency != nil {
+		if _, err := o.Submit(ctx, control.SetBucketConsistency{Bucket: bucket.GetReference(), Consistency: *change.Consistency}); err != nil {
+			return BucketDescription{}, fmt.Errorf("set the consistency of bucket %q: %w", name, err)
+		}
+		description.Consistency = *change.Consistency
+	}
+	return description, nil
+}

@@ -32,13 +32,12 @@ func newDrainReportCommand() *cobra.Command {
 	asList := command.Flags().Bool("list", false, "print every key that the drain applied or superseded, one per line")
 	prefix := command.Flags().String("prefix", "", "with --list, print only the keys under `BUCKET/PREFIX`")
 	setAdminRunner(command, func(command *cobra.Command, client *admin.Client, arguments []string) (err error) {
-		var epoch uint64
+		var query admin.DrainQuery
 		if len(arguments) == 1 {
-			if epoch, err = strconv.ParseUint(arguments[0], 10, 32); err != nil || epoch == 0 {
-				return fmt.Errorf("EPOCH %q is not a positive integer", arguments[0])
+			if query.Epoch, err = parseEpoch(arguments[0]); err != nil {
+				return err
 			}
 		}
-		query := admin.DrainQuery{Epoch: object.Epoch(epoch)}
 		query.Bucket, query.Prefix, _ = strings.Cut(*prefix, "/")
 		maxKeyCount := listedSupersededKeyCount
 		switch {
@@ -56,6 +55,14 @@ func newDrainReportCommand() *cobra.Command {
 		return printReport(command.OutOrStdout(), report, *asJSON, formatDrainReport)
 	})
 	return command
+}
+
+func parseEpoch(argument string) (object.Epoch, error) {
+	epoch, err := strconv.ParseUint(argument, 10, 32)
+	if err != nil || epoch == 0 {
+		return 0, fmt.Errorf("EPOCH %q is not a positive integer", argument)
+	}
+	return object.Epoch(epoch), nil
 }
 
 func formatDrainReport(report *admin.DrainReport) string {
@@ -85,6 +92,9 @@ func formatDrainReport(report *admin.DrainReport) string {
 	}
 	if report.AreKeysIncomplete {
 		text.WriteString("This is not every superseded key. --list prints all until their retention period ends.\n")
+	}
+	if report.Held != nil {
+		text.WriteString(formatHeldReport(report))
 	}
 	return text.String()
 }

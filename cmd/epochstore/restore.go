@@ -28,6 +28,7 @@ func newRestoreCommand() *cobra.Command {
 	command.Flags().StringVar(&request.NewBucket, "to-bucket", "", "the bucket to write, if BUCKET is deleted and so has the form #ID")
 	command.Flags().StringVar(&request.VersionID, "version-id", "", "the version to restore, if the key has several from --epoch")
 	command.Flags().BoolVar(&request.Overwrite, "overwrite", false, "replace the object at --to if there is one")
+	isHeld := command.Flags().Bool("held", false, "restore what was deleted or overwritten around the failover that ended --epoch")
 	setAdminRunner(command, func(command *cobra.Command, client *admin.Client, arguments []string) error {
 		if request.Epoch == 0 || request.NewKey == "" {
 			return errors.New("--epoch and --to are required")
@@ -36,7 +37,11 @@ func newRestoreCommand() *cobra.Command {
 			return fmt.Errorf("--to: %w", err)
 		}
 		request.Bucket, request.Key = arguments[0], arguments[1]
-		result, err := client.RestoreObject(command.Context(), request)
+		restoreObject := client.RestoreObject
+		if *isHeld {
+			restoreObject = client.RestoreHeldCopy
+		}
+		result, err := restoreObject(command.Context(), request)
 		if err != nil {
 			return err
 		}

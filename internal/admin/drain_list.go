@@ -73,6 +73,7 @@ func (s *Server) handleDrainList() {
 	handleShardWithAccess(s, methodListRetained, transport.AccessAll, func(_ context.Context, led ledShard, request pageRequest[[]byte]) (shard.RetainedPage, error) {
 		return led.ListRetained(request.Epoch, request.Filter, request.From)
 	})
+	s.handleHeldCopies()
 }
 
 // DrainListSummary says why a list may lack keys.

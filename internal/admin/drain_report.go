@@ -36,6 +36,8 @@ type DrainReport struct {
 	LostShards []topology.ShardID `json:"lost_shards,omitempty"`
 	// CoveredEpochs have changes and reports of their own, but no record: only a replaced control group knew them.
 	CoveredEpochs []object.Epoch `json:"covered_epochs,omitempty"`
+	// Held is nil unless a failover ended the epoch.
+	Held *HeldReport `json:"held,omitempty"`
 }
 
 // SupersededKey names an object whose changes lost to later writes.
@@ -121,6 +123,9 @@ func (c *Client) GetDrainReport(ctx context.Context, epoch object.Epoch, maxKeyC
 		return cmp.Or(cmp.Compare(x.Bucket, y.Bucket), cmp.Compare(x.Key, y.Key))
 	})
 	report.AreKeysIncomplete = err != nil || summary.HasExpired
+	if report.Held, err = c.buildHeldReport(ctx, taken, epoch); err != nil {
+		return nil, err
+	}
 	return report, nil
 }
 

@@ -7,6 +7,7 @@ package admin
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
@@ -58,6 +59,7 @@ type deployment struct {
 	Disks          []control.Disk
 	Clusters       map[topology.Site]*control.Cluster
 	ClusterVersion release.ClusterVersion
+	Retention      time.Duration
 	RevivedBuckets []string
 	AwaitedNodes   map[topology.Site][]topology.NodeID `json:",omitempty"`
 }
@@ -89,6 +91,7 @@ func describeDeployment(configuration *control.Configuration) *deployment {
 		Disks:          configuration.Disks,
 		Clusters:       configuration.Clusters,
 		ClusterVersion: configuration.ClusterVersion,
+		Retention:      configuration.Settings.GetRetention(),
 		RevivedBuckets: revivedBuckets,
 		AwaitedNodes:   awaitedNodes,
 	}

@@ -75,8 +75,9 @@ type ClusterStatus struct {
 	CopyingShards []topology.ShardID `json:"-"`
 	control.Health
 
-	Packs *PackStatus `json:"packs"`
-	Disks DiskTotals  `json:"disks"`
+	Packs  *PackStatus `json:"packs"`
+	Disks  DiskTotals  `json:"disks"`
+	Copies CopyStatus  `json:"copies"`
 
 	reportedPacks PackStatus // Unlike Packs, it is set even if some shards are unknown.
 	// absentReplicas holds the unreachable replica of each shard without a leader that has exactly one.
@@ -208,7 +209,7 @@ func buildClusterStatus(taken *snapshot, cluster topology.Site) *ClusterStatus {
 	status := &ClusterStatus{Rebuilding: current.Clusters[cluster].Rebuilding, UnknownShards: taken.listUnknownShards(cluster)}
 	status.Reconciling = current.Clusters[cluster].Reconciling
 	status.RestoringShards, status.Health = current.Clusters[cluster].ListRestoringShards(), current.Clusters[cluster].Health
-	status.AwaitedNodes = current.AwaitedNodes[cluster]
+	status.AwaitedNodes, status.Copies = current.AwaitedNodes[cluster], buildCopyStatus(taken, cluster)
 	if len(status.UnknownShards) > 0 {
 		status.LastReportedBacklog = taken.findReportedBacklog(cluster)
 	}

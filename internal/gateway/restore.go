@@ -8,6 +8,7 @@ import (
 	"hash"
 	"io"
 
+	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/pack"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -17,6 +18,9 @@ const versionPageLength = 100
 
 var errNotRetained = errors.New("retains no copy")
 
+// ErrKeyExists refuses a Restoration without Overwrite. It crosses the network, with a code from the range of package admin.
+var ErrKeyExists = transport.NewError(523, "exists")
+
 // Restoration names a retained copy or a version, and the object that it becomes.
 type Restoration struct {
 	Bucket, Key string
@@ -25,6 +29,14 @@ type Restoration struct {
 	NewBucket   string       `json:",omitempty"` // Set if, and only if, Bucket has the form "#ID" of a deleted bucket.
 	NewKey      string
 	Overwrite   bool // NewKey may exist.
+	// Source, unless nil, replaces the search by Epoch and VersionID. It needs release.VersionSettledKeys.
+	Source *RestorationSource `json:",omitempty"`
+}
+
+// RestorationSource names one content of a key.
+type RestorationSource struct {
+	Version  object.VersionInfo
+	Clusters []topology.Site // Those that hold a copy, in the order in which to try them. It is empty for a live version.
 }
 
 // RestoreObject writes a retained copy or a version as a new object with the same body, owner, headers and
@@ -34,13 +46,37 @@ func (g *Gateway) RestoreObject(ctx context.Context, request Restoration) (Write
 	if err != nil {
 		return WriteResult{}, err
 	}
+	if request.Source != nil && len(request.Source.Clusters) > 0 {
+		return g.restoreHeldCopy(ctx, source, bucket, request)
+	}
 	retained, err := g.readRestorationSource(ctx, source, request)
 	if err != nil {
 		return WriteResult{}, err
 	}
+	return g.writeRestoration(ctx, bucket, request, retained)
+}
+
+// restoreHeldCopy tries each cluster of request.Source, because one may have evicted or lost its copy.
+func (g *Gateway) restoreHeldCopy(ctx context.Context, source, target Bucket, request Restoration) (WriteResult, error) {
+	version := request.Source.Version
+	var failures []error
+	for _, cluster := range request.Source.Clusters {
+		var result WriteResult
+		held, err := g.readRetained(ctx, cluster, source.makeKey(request.Key).MakeVersionKey(version.GetID()), request.Epoch, version.Version)
+		if err == nil {
+			result, err = g.writeRestoration(ctx, target, request, held)
+		}
+		if err == nil || errors.Is(err, ErrKeyExists) {
+			return result, err
+		}
+		failures = append(failures, err)
+	}
+	return WriteResult{}, errors.Join(failures...)
+}
+
+func (g *Gateway) writeRestoration(ctx context.Context, bucket Bucket, request Restoration, retained *Object) (result WriteResult, err error) {
 	record := &retained.Record
 	metadata := Metadata{Owner: record.Content.Owner, Headers: record.Headers.Values, Tags: record.Tags.Values, AlternativeTags: record.Tags.Alternatives}
-	var result WriteResult
 	if condition := (Condition{IfAbsent: !request.Overwrite}); record.Content.Upload != nil {
 		result, err = g.restoreParts(ctx, bucket, request.NewKey, retained, metadata, condition)
 	} else {
@@ -50,7 +86,7 @@ func (g *Gateway) RestoreObject(ctx context.Context, request Restoration) (Write
 		})
 	}
 	if errors.Is(err, ErrPreconditionFailed) {
-		err = fmt.Errorf("key %q exists; choose another key or pass --overwrite", request.NewKey)
+		err = fmt.Errorf("key %q %w; choose another key or pass --overwrite", request.NewKey, ErrKeyExists)
 	}
 	return result, err
 }
@@ -74,13 +110,16 @@ func (g *Gateway) resolveRestoration(ctx context.Context, request Restoration) (
 // readRestorationSource returns the retained copy, or a version that the bucket still has if that is newer.
 // In a versioned bucket an overwritten upload is not retained, because it drains in as a noncurrent version.
 func (g *Gateway) readRestorationSource(ctx context.Context, bucket Bucket, request Restoration) (_ *Object, err error) {
+	if request.Source != nil {
+		return g.GetVersion(ctx, bucket, request.Key, request.Source.Version.GetID())
+	}
 	id := object.CurrentVersionID
 	if request.VersionID != "" {
 		if id, err = bucket.ParseVersionID(request.Key, request.VersionID); err != nil {
 			return nil, err
 		}
 	}
-	retained, retainedError := g.readRetained(ctx, bucket.makeKey(request.Key).MakeVersionKey(id), request.Epoch)
+	retained, retainedError := g.readRetained(ctx, topology.GetOwner(request.Epoch), bucket.makeKey(request.Key).MakeVersionKey(id), request.Epoch, object.Version{})
 	if !bucket.IsVersioned() || retainedError != nil && !errors.Is(retainedError, errNotRetained) {
 		return retained, retainedError
 	}
@@ -120,25 +159,25 @@ func (g *Gateway) findVersionOfEpoch(ctx context.Context, bucket Bucket, name st
 	}
 }
 
-// readRetained reads a retained copy from the cluster that owns epoch.
-func (g *Gateway) readRetained(ctx context.Context, versionKey object.Key, epoch object.Epoch) (*Object, error) {
+// readRetained reads a copy from cluster, as shardrpc.Router.ReadRetained selects it.
+func (g *Gateway) readRetained(ctx context.Context, cluster topology.Site, versionKey object.Key, epoch object.Epoch, heldContent object.Version) (*Object, error) {
 	key := versionKey.GetObjectKey()
 	// A purge that has returned may not have reached that cluster yet.
 	purge, err := g.router.ReadPurgeVersion(ctx, g.findAddress(g.control.GetConfiguration().GetPrimary(), key), key)
 	if err != nil {
 		return nil, fmt.Errorf("read the purges of key %q: %w", key.Name, err)
 	}
-	address := g.findAddress(topology.GetOwner(epoch), key)
+	address := g.findAddress(cluster, key)
 	var record *object.Record
 	body, err := pack.FetchBody(ctx, g.packs, nil, func() ([]byte, *pack.Address, error) {
-		reply, err := g.router.ReadRetained(ctx, address, versionKey, epoch)
+		reply, err := g.router.ReadRetained(ctx, address, versionKey, epoch, heldContent)
 		record = reply.Record
 		return reply.Body, reply.Packed, err
 	})
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("read the retained copy from %s: %w", address, err)
-	case record == nil || purge.After(record.Content.Version):
+	case record == nil || purge.After(record.Content.GetOrigin()):
 		return nil, fmt.Errorf("cluster %s %w of key %q from epoch %d; \"drain-report %[4]d --list\" shows the retained keys", address.Cluster, errNotRetained, key.Name, epoch)
 	case record.Content.IsInline() && object.ComputeCRC(body) != record.Content.InlineCRC:
 		return nil, fmt.Errorf("the retained body from %s does not match its CRC", address)

@@ -48,6 +48,9 @@ func (c *Content) GetVersionInfo() VersionInfo {
 // GetOrigin returns the version of the upload whose bytes c has.
 func (c *Content) GetOrigin() Version { return *cmp.Or(c.Source, &c.Version) }
 
+// GetOrigin is Content.GetOrigin.
+func (i VersionInfo) GetOrigin() Version { return cmp.Or(i.Source, i.Version) }
+
 // GetPosition returns the ID that orders the version among those of its key. It differs from GetID only for a null version.
 func (i VersionInfo) GetPosition() VersionID { return VersionID{Version: i.Version, Source: i.Source} }
 

@@ -6593,8 +6593,8 @@ func (z StartRetention) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Version")
@@ -6640,6 +6640,15 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0x92)
 		o = msgp.AppendUint32(o, uint32(z.EarlierDates[za0002].Epoch))
 		o = msgp.AppendInt64(o, z.EarlierDates[za0002].Date)
+	}
+	o = msgp.AppendInt64(o, z.RetainedCopyCount)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Holds)))
+	for za0003 := range z.Holds {
+		o, err = z.Holds[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Holds", za0003)
+			return
+		}
 	}
 	return
 }
@@ -6855,6 +6864,39 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RetainedCopyCount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RetainedCopyCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Holds")
+			return
+		}
+		if zb0007 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Holds) >= int(zb0007) {
+			z.Holds = (z.Holds)[:zb0007]
+		} else {
+			z.Holds = make([]Hold, zb0007)
+		}
+		for za0003 := range z.Holds {
+			bts, err = z.Holds[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Holds", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6869,11 +6911,14 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Status) Msgsize() (s int) {
-	s = 1 + z.Version.Msgsize() + z.Shipped.Msgsize() + z.Stable.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + 1 + z.OldestChange.Version.Msgsize() + msgp.Int64Size + msgp.ArrayHeaderSize
+	s = 3 + z.Version.Msgsize() + z.Shipped.Msgsize() + z.Stable.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + 1 + z.OldestChange.Version.Msgsize() + msgp.Int64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Counters {
 		s += z.Counters[za0001].Msgsize()
 	}
-	s += msgp.Int64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.EarlierDates) * (12 + msgp.Uint32Size + msgp.Int64Size))
+	s += msgp.Int64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.EarlierDates) * (12 + msgp.Uint32Size + msgp.Int64Size)) + msgp.Int64Size + msgp.ArrayHeaderSize
+	for za0003 := range z.Holds {
+		s += z.Holds[za0003].Msgsize()
+	}
 	return
 }
 

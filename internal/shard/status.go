@@ -7,7 +7,7 @@ import (
 
 //msgp:vartuple Status
 
-// Status summarizes a shard's replication state. Callers must not modify Counters.
+// Status summarizes a shard's replication state. Callers must not modify Counters or Holds.
 type Status struct {
 	Version object.Version // The logged epoch and the last sequence issued in it.
 	// Shipped is the version through which the peer has merged everything that
@@ -33,6 +33,9 @@ type Status struct {
 	LatestDate            int64
 	LatestDateBeforeEpoch int64             // LatestDate when the shard entered Version.Epoch.
 	EarlierDates          []DateBeforeEpoch // The same for earlier epochs.
+
+	RetainedCopyCount int64 // Of superseded changes.
+	Holds             []Hold
 }
 
 // GetEarlierSeconds returns EarlierDates by epoch, in Unix seconds.
@@ -60,6 +63,9 @@ func (s *Shard) GetStatus() (Status, error) {
 		LatestDate:            state.Dates.Latest,
 		LatestDateBeforeEpoch: state.Dates.LatestBeforeEpoch,
 		EarlierDates:          state.Dates.Earlier,
+
+		RetainedCopyCount: s.CountRetainedCopies(),
+		Holds:             state.Holds,
 	}
 	for _, counters := range state.Counters {
 		status.BacklogObjects += counters.BacklogObjects

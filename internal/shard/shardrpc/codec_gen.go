@@ -1316,8 +1316,8 @@ func (z *nodePage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *objectRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Key")
@@ -1326,6 +1326,11 @@ func (z *objectRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.MaxBodySize)
 	o = msgp.AppendUint32(o, uint32(z.RetainedEpoch))
 	o = msgp.AppendBool(o, z.SelectsPurge)
+	o, err = z.HeldContent.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "HeldContent")
+		return
+	}
 	return
 }
 
@@ -1374,6 +1379,14 @@ func (z *objectRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.HeldContent.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HeldContent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1388,7 +1401,7 @@ func (z *objectRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *objectRequest) Msgsize() (s int) {
-	s = 1 + z.Key.Msgsize() + msgp.Int64Size + msgp.Uint32Size + msgp.BoolSize
+	s = 1 + z.Key.Msgsize() + msgp.Int64Size + msgp.Uint32Size + msgp.BoolSize + z.HeldContent.Msgsize()
 	return
 }
 

@@ -37,6 +37,8 @@ type objectRequest struct {
 	MaxBodySize   int64        // A larger inline body is left out of the reply. Zero also leaves out the address of a packed one.
 	RetainedEpoch object.Epoch // Unless zero, it selects a retained copy, with its whole body.
 	SelectsPurge  bool         // Asks only for the latest purge of Key, as a tombstone.
+	// HeldContent, unless zero, narrows RetainedEpoch to the copy with this content version, which may be a held one.
+	HeldContent object.Version
 }
 
 // ObjectReply is the result of Router.ReadObject.

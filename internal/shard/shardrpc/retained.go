@@ -8,17 +8,24 @@ import (
 )
 
 // ReadRetained is ReadObject for the retained copy of key with a superseded change of epoch, which is not zero.
-func (r *Router) ReadRetained(ctx context.Context, address Address, key object.Key, epoch object.Epoch) (reply ObjectReply, err error) {
-	reply.Body, err = r.callRead(ctx, address, methodReadObject, &objectRequest{Key: key, RetainedEpoch: epoch}, &reply)
+// Unless heldContent is zero, it reads the result of Shard.ListHeld with that content version instead.
+func (r *Router) ReadRetained(ctx context.Context, address Address, key object.Key, epoch object.Epoch, heldContent object.Version) (reply ObjectReply, err error) {
+	reply.Body, err = r.callRead(ctx, address, methodReadObject, &objectRequest{Key: key, RetainedEpoch: epoch, HeldContent: heldContent}, &reply)
 	return reply, err
 }
 
 func replyWithRetained(request Request, input *objectRequest, buffer []byte) error {
-	record, body, packed, err := request.Shard.LocateRetained(input.Key, input.RetainedEpoch, buffer)
+	var reply ObjectReply
+	var err error
+	if input.HeldContent == (object.Version{}) {
+		reply.Record, reply.Body, reply.Packed, err = request.Shard.LocateRetained(input.Key, input.RetainedEpoch, buffer)
+	} else {
+		reply.Record, reply.Body, reply.Packed, err = request.Shard.LocateHeld(input.Key, input.HeldContent, buffer)
+	}
 	if err != nil {
 		return err
 	}
-	return request.replyWithBody(codec.Encode(&ObjectReply{Record: record, Packed: packed}), body)
+	return request.replyWithBody(codec.Encode(&reply), reply.Body)
 }
 
 // ReadPurgeVersion returns the result of Shard.FindPurgeVersion.

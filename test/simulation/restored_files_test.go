@@ -99,6 +99,7 @@ func TestControlVotersOnBackupsWaitForStoppedNodes(t *testing.T) {
 		f.startStoppedMachines()
 		f.requireNoControlLeader()
 		require.NoError(f.t, f.recoverControlGroup())
+		require.Value(f.operator.RestoreShards(newRecoveryContext(f.t), topology.ClusterB, nil, true)) // Two of its replicas are on voters.
 		require.NoError(f.t, f.waitUntilReplicated())
 		f.requireBucketStatus(topology.ClusterA, http.MethodHead, "late", http.StatusOK)
 	})
@@ -185,5 +186,27 @@ func TestClusterOnCurrentCopiesDrainsAfterAnOrdinaryFailover(t *testing.T) {
 		}
 		require.NoError(f.t, f.waitUntilDrained())
 		f.requireObjectStatus("before", http.StatusOK, "the acknowledged object")
+	})
+}
+
+// The nodes get their watermarks while the epoch of the recovery is still pending.
+func TestStandbyOnRestoredDisksDoesNotDrainAfterARecovery(t *testing.T) {
+	runWithNonVoters(t, func(f bucketFixture) {
+		time.Sleep(pastLease)
+		f.stopSites(topology.ClusterA, topology.ClusterB, topology.Witness)
+		absent := f.listMachines(topology.ClusterA)[3]
+		for _, m := range slices.Concat(f.listMachines(topology.ClusterA)[:3], f.listMachines(topology.ClusterB), f.listMachines(topology.Witness)) {
+			m.disk = f.copyFiles(m.disk)
+			m.start()
+		}
+		f.requireNoControlLeader()
+		require.NoError(f.t, f.recoverControlGroup(absent.id))
+		absent.start()
+		f.waitForProblem(problem.DisksOutdated, true)
+		require.Value(f.operator.RestoreShards(newRecoveryContext(f.t), topology.ClusterB, nil, true))
+		ended := require.Value(f.operator.WaitUntil(newRecoveryContext(f.t), func(c *control.Configuration) bool { return !c.HasUndrainedEpoch() }))
+		if skipped := ended.Epochs[1]; skipped.State != control.EpochAbandoned {
+			f.t.Errorf("the skipped epoch is %+v, expected %s", skipped, control.EpochAbandoned)
+		}
 	})
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard"
-	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 )
 
@@ -101,6 +100,19 @@ func TestOlderVersionShipsWhileTheNullVersionIsRemovedAndUploaded(t *testing.T) 
 		h.uploadInlineVersion("key", photoSize)
 		replace := h.startReplacingVideo(shard.VersioningSuspended)
 		h.network.Heal()
-		knownbug.ExpectFailure(h.t, "fix36-02", h.repeatUntilShipped(replace))
+		h.requireNoError(h.repeatUntilShipped(replace))
+		h.requireConvergence()
+	})
+}
+
+func TestOlderVersionShipsWhileTheCurrentVersionIsRemovedAndUploaded(t *testing.T) {
+	runHarness(t, func(h *harness) {
+		h.startRebuildOfB()
+		h.cutLink()
+		h.uploadInlineVersion("key", photoSize)
+		replace := h.startReplacingVideo(shard.VersioningEnabled)
+		h.network.Heal()
+		h.requireNoError(h.repeatUntilShipped(replace))
+		h.requireConvergence()
 	})
 }

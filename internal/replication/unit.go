@@ -40,6 +40,10 @@ func (w *worker) makeUnitQuery(rowLimit int) (shard.UnitQuery, error) {
 			w.backlogEnd = status.Version
 		}
 		query.BacklogEnd = object.MaxVersion(w.backlogEnd, object.Version{Epoch: status.Version.Epoch})
+		// Nobody reads a peer that awaits a copy, so no upload has to wait for a later one, which may be removed before it ships.
+		if w.options.GetConfiguration().Clusters[w.cluster.GetPeer()].AwaitsCopy(w.ID) {
+			query.BacklogEnd = object.Epoch(0).GetEndVersion()
+		}
 	}
 	return query, err
 }

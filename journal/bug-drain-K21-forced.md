@@ -18,4 +18,4 @@ One that has objects is reported as `BucketRevived` only after the drain, as bef
 
 On real processes, in one run of each case, 25 s after the return: the empty bucket was deleted, the revived one was gone, and the 6 due keys had expired.
 The 6 keys that unshipped uploads had saved remained, and the bucket of the lost body answered 503.
-[Versioned buckets on the lost body's shard](bug-drain-K21-versioned.md) still wait.
+[Versioned buckets on the lost body's shard](bug-drain-K21-versioned.md) wait for the repair delay.

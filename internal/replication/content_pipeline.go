@@ -153,7 +153,7 @@ func (w *worker) shipUntilMerged(ctx context.Context, s shipment, slots chan str
 	s.throttle = throttle
 	var readFailures readFailureTimer
 	for backoff := retryDelay; w.waitForPeer(ctx) == nil; backoff = min(2*backoff, maxShipmentBackoff) {
-		s.allowsPlaceholders = readFailures.hasExpired() && w.areUnreadableBodiesWrittenOff()
+		s.allowsPlaceholders = w.allowsPlaceholder(readFailures.getDuration())
 		record, outcome, err := w.attemptShipment(ctx, s)
 		readFailures.recordAttempt(err)
 		if err == nil {

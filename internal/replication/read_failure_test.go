@@ -17,8 +17,8 @@ func TestOnlyConsecutiveReadFailuresCountTowardAWriteOff(t *testing.T) {
 		}{{errDiskFull, false}, {errDiskFull, false}, {errWaiting, false}, {readError, false}, {errDiskFull, false}, {readError, false}, {readError, true}} {
 			timer.recordAttempt(attempt.err)
 			time.Sleep(maxShipmentBackoff)
-			if isExpired := timer.hasExpired(); isExpired != attempt.expectsExpired {
-				t.Errorf("hasExpired = %t after attempt %d (%v), expected %t", isExpired, index, attempt.err, attempt.expectsExpired)
+			if isExpired := timer.getDuration() >= writeOffTimeout; isExpired != attempt.expectsExpired {
+				t.Errorf("isExpired = %t after attempt %d (%v), expected %t", isExpired, index, attempt.err, attempt.expectsExpired)
 			}
 		}
 	})

@@ -3,9 +3,11 @@ package replication
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/base/wait"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/shard"
 )
 
@@ -25,9 +27,23 @@ func (w *worker) waitUntilReconciled(ctx context.Context) error {
 	return nil
 }
 
-// areUnreadableBodiesWrittenOff reports whether a restore or rebuild of the peer is under way that must not wait for an unreadable body.
-func (w *worker) areUnreadableBodiesWrittenOff() bool {
-	return w.options.GetConfiguration().Clusters[w.cluster.GetPeer()].HasBodyWriteOff(w.ID)
+// allowsPlaceholder reports whether a complete copy may continue without a body whose reads have failed for failedFor.
+// A restore or a rebuild needs the operator's write-off. The copy after a forced failover has no such command, and the
+// peer holds the content that the placeholder replaces, so it waits only as long as for a node that may return.
+func (w *worker) allowsPlaceholder(failedFor time.Duration) bool {
+	if failedFor < writeOffTimeout {
+		return false
+	}
+	configuration := w.options.GetConfiguration()
+	peer := configuration.Clusters[w.cluster.GetPeer()]
+	if peer.AwaitsCopy(w.ID) {
+		return peer.HasBodyWriteOff(w.ID)
+	}
+	if configuration.ClusterVersion < release.VersionSettledKeys || failedFor < configuration.Settings.RepairDelay {
+		return false
+	}
+	status, err := w.Shard.GetStatus()
+	return err == nil && status.IsCopying && status.PeerIncarnation == uint64(peer.ForcedIncarnation)
 }
 
 func (w *worker) isReconciled() bool {

@@ -239,8 +239,12 @@ func (t *readFailureTimer) recordAttempt(err error) {
 	}
 }
 
-func (t *readFailureTimer) hasExpired() bool {
-	return !t.firstFailedAt.IsZero() && time.Since(t.firstFailedAt) >= writeOffTimeout
+// getDuration returns zero unless the last attempt has failed with errBodyUnreadable.
+func (t *readFailureTimer) getDuration() time.Duration {
+	if t.firstFailedAt.IsZero() {
+		return 0
+	}
+	return time.Since(t.firstFailedAt)
 }
 
 // needsPlaceholder reports whether s continues without a body whose read has returned readError, and logs that.
@@ -248,7 +252,7 @@ func (w *worker) needsPlaceholder(ctx context.Context, s *shipment, readError er
 	if readError == nil || !s.allowsPlaceholders || ctx.Err() != nil {
 		return false
 	}
-	w.Logger.Error("copying an object without its unreadable body, which is written off", "bucket", s.key.Bucket, "key", s.key.Name, "error", readError)
+	w.Logger.Error("copying an object without its unreadable body", "bucket", s.key.Bucket, "key", s.key.Name, "error", readError)
 	return true
 }
 

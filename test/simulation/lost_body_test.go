@@ -7,9 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/admin/problem"
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/node"
-	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/tools/s3client"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -140,20 +141,41 @@ func TestLostBodyInACompleteCopyDoesNotBlockVersionedExpiry(t *testing.T) {
 		f.forceFailoverWithLostBody(backup, func() {
 			f.setLifecycleRule("<Filter/><NoncurrentVersionExpiration><NoncurrentDays>1</NoncurrentDays></NoncurrentVersionExpiration>")
 		})
-		for _, offset := range []time.Duration{72 * time.Hour, 0} {
-			for _, m := range f.machines {
-				m.clockOffset.Store(int64(offset))
+		runExpiry := func() {
+			for _, offset := range []time.Duration{72 * time.Hour, 0} {
+				for _, m := range f.machines {
+					m.clockOffset.Store(int64(offset))
+				}
+				time.Sleep(expiryTimeout)
 			}
-			time.Sleep(expiryTimeout)
+			f.requireStatus(topology.ClusterB, s3client.Request{Method: http.MethodGet, Key: "key", Query: current}, http.StatusOK, "the version beneath the stale one")
 		}
-		f.requireStatus(topology.ClusterB, s3client.Request{Method: http.MethodGet, Key: "key", Query: current}, http.StatusOK, "the version beneath the stale one")
+		runExpiry()
+		f.requireUndrainedEpoch() // The body has been unreadable for less than the repair delay.
+		require.Value(f.operator.Submit(f.t.Context(), control.ChangeSettings{RepairDelay: new(time.Minute)}))
+		f.waitForEmptyBacklogs()
+		f.waitForProblem(problem.LostBodies, true)
+		f.requireBodies(topology.ClusterB, map[string]string{"lost0": ""})
+		runExpiry()
 
 		listing := f.requireStatus(topology.ClusterB, s3client.Request{Method: http.MethodGet, Query: "prefix=due&versions="}, http.StatusOK, "the listing")
-		var violation error
 		if bytes.Contains(listing.Body, []byte(due[len("versionId="):])) {
-			violation = fmt.Errorf("%s of the key \"due\" has not expired", due)
+			f.t.Errorf("%s of the key \"due\" has not expired", due)
 		}
-		knownbug.ExpectFailure(f.t, "drain-K21-versioned", violation)
+	})
+}
+
+func TestContentThatALostBodyReplacesCanBeRestored(t *testing.T) {
+	runBucketTest(t, func(f bucketFixture) {
+		f.putResource("lost0", "", "old")
+		f.waitForEmptyBacklogs()
+		time.Sleep(pastLease)
+		f.forceFailoverWithLostBody(f.copyDisks(topology.ClusterB), func() {})
+		f.requireBodies(topology.ClusterB, map[string]string{"lost0": "old"})
+		require.Value(f.operator.Submit(f.t.Context(), control.ChangeSettings{RepairDelay: new(30 * time.Second)}))
+		f.waitForEmptyBacklogs()
+		require.Value(f.admin.RestoreHeldCopy(f.t.Context(), gateway.Restoration{Bucket: "simulation", Key: "lost0", Epoch: 1, NewKey: "restored"}))
+		f.requireBodies(topology.ClusterB, map[string]string{"lost0": "", "restored": "old"})
 	})
 }
 

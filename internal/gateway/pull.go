@@ -15,6 +15,7 @@ type PullRecorder struct {
 	pending  atomic.Pointer[pendingRead] // The latest.
 	settled  atomic.Pointer[settledRead] // The latest.
 	unpulled atomic.Pointer[object.Record]
+	limited  atomic.Pointer[limitedRead] // The latest.
 }
 
 // pendingRead is a read whose record will be replaced once a body has arrived from the other cluster.

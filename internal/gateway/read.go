@@ -212,6 +212,7 @@ func (g *Gateway) readRecord(ctx context.Context, bucket Bucket, key object.Key,
 		bucket.recordSettledEpoch(key, reply.settledEpoch)
 		bucket.recordPull(reply.Pull)
 		bucket.recordPending(key, reply.Pending)
+		bucket.recordAccessLimits(key, reply.AccessLimits)
 		bucket.recordUnpulled(reply.Unpulled)
 		return readEvidence{reply.Revision, reply.settledEpoch}, err
 	})

@@ -12,6 +12,146 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *AccessLimit) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendString(o, string(z.Owner))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Grants)))
+	for za0001 := range z.Grants {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendString(o, string(z.Grants[za0001].Grantee))
+		o = msgp.AppendUint8(o, uint8(z.Grants[za0001].Permission))
+	}
+	o, err = z.Tags.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Tags")
+		return
+	}
+	o = msgp.AppendBool(o, z.AreTagsUnknown)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *AccessLimit) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 string
+			zb0002, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Owner")
+				return
+			}
+			z.Owner = UserID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Grants")
+			return
+		}
+		if zb0003 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Grants) >= int(zb0003) {
+			z.Grants = (z.Grants)[:zb0003]
+		} else {
+			z.Grants = make(Grants, zb0003)
+		}
+		for za0001 := range z.Grants {
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Grants", za0001)
+				return
+			}
+			for zb0004 > 0 {
+				{
+					var zb0005 string
+					zb0005, bts, err = msgp.ReadStringBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Grants", za0001, "Grantee")
+						return
+					}
+					z.Grants[za0001].Grantee = UserID(zb0005)
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				{
+					var zb0006 uint8
+					zb0006, bts, err = msgp.ReadUint8Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Grants", za0001, "Permission")
+						return
+					}
+					z.Grants[za0001].Permission = Permission(zb0006)
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Tags.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Tags")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.AreTagsUnknown, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AreTagsUnknown")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *AccessLimit) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(string(z.Owner)) + msgp.ArrayHeaderSize
+	for za0001 := range z.Grants {
+		s += 1 + msgp.StringPrefixSize + len(string(z.Grants[za0001].Grantee)) + msgp.Uint8Size
+	}
+	s += z.Tags.Msgsize() + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *BlobID) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendBytes(o, (z)[:])

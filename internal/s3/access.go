@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/bucket/policy"
@@ -28,18 +29,33 @@ type access struct {
 	isNewObject   bool // WRITE on the bucket permits the action.
 	ignoresGrants bool // No ACL permits it.
 	isImplied     bool // Only a Deny statement refuses it.
+	// areTagsUnknown resolves a condition on the tags of record against the user.
+	areTagsUnknown bool
 	// These are as in policy.Request.
 	isPrefix, isPreliminary bool
 }
 
-// isAllowed decides every access. If a pull has left a record pending, that must permit it too. It is safe for concurrent use.
+// isAllowed decides every access. While a later version lacks its body, the pending record and
+// each access limit must permit it too. It is safe for concurrent use.
 func (r *request) isAllowed(bucket gateway.Bucket, needed access) bool {
 	if merged := needed; needed.record != nil {
 		if merged.record = r.pulls.FindPending(bucket, needed.key, needed.versionID); merged.record != nil && !r.isAllowedForRecord(bucket, merged) {
 			return false
 		}
+		for _, limit := range r.pulls.ListAccessLimits(bucket, needed.key, needed.versionID) {
+			if !r.isAllowedForRecord(bucket, needed.applyLimit(bucket, limit)) {
+				return false
+			}
+		}
 	}
 	return r.isAllowedForRecord(bucket, needed)
+}
+
+// applyLimit returns the access to a record that permits what limit does.
+func (a access) applyLimit(bucket gateway.Bucket, limit object.AccessLimit) access {
+	a.record = &object.Record{Content: object.Content{Owner: cmp.Or(limit.Owner, bucket.Owner)}, Tags: limit.Tags, ACL: object.ACL{Grants: limit.Grants}}
+	a.areTagsUnknown = limit.AreTagsUnknown
+	return a
 }
 
 // isAllowedForRecord reports false if a public access block or a Deny statement refuses the access.
@@ -119,6 +135,8 @@ func (r *request) makePolicyRequest(bucket gateway.Bucket, needed access) *polic
 	}
 	if needed.isNewObject {
 		described.Record = new(object.Record) // It has no existing tags.
+	} else if needed.areTagsUnknown {
+		described.Record = nil
 	}
 	if bucket.Policy.UsesSourceAddress() {
 		described.SourceAddress = findSourceAddress(r.http.RemoteIP().String(), r.Headers.Get(forwardedForHeader), r.server.options.TrustedProxies)

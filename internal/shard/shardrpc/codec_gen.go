@@ -446,8 +446,8 @@ func (z *ListQuery) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ObjectReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint64(o, z.Revision)
 	if z.Record == nil {
 		o = msgp.AppendNil(o)
@@ -487,6 +487,14 @@ func (z *ObjectReply) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint32(o, uint32(z.SettledEpoch))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.AccessLimits)))
+	for za0001 := range z.AccessLimits {
+		o, err = z.AccessLimits[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "AccessLimits", za0001)
+			return
+		}
+	}
 	return
 }
 
@@ -607,6 +615,27 @@ func (z *ObjectReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AccessLimits")
+			return
+		}
+		if cap(z.AccessLimits) >= int(zb0004) {
+			z.AccessLimits = (z.AccessLimits)[:zb0004]
+		} else {
+			z.AccessLimits = make([]object.AccessLimit, zb0004)
+		}
+		for za0001 := range z.AccessLimits {
+			bts, err = z.AccessLimits[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AccessLimits", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -643,7 +672,10 @@ func (z *ObjectReply) Msgsize() (s int) {
 	} else {
 		s += z.Unpulled.Msgsize()
 	}
-	s += msgp.Uint32Size
+	s += msgp.Uint32Size + msgp.ArrayHeaderSize
+	for za0001 := range z.AccessLimits {
+		s += z.AccessLimits[za0001].Msgsize()
+	}
 	return
 }
 

@@ -51,6 +51,8 @@ type ObjectReply struct {
 	Unpulled *object.Record // The record before the pull, if the read waited for one.
 	// SettledEpoch is the result of the SettlementLookup before Record was read. It is zero from a release before release.VersionSettledKeys.
 	SettledEpoch object.Epoch
+	// AccessLimits restrict Record while a later version lacks its body.
+	AccessLimits []object.AccessLimit
 	Body         []byte `msg:"-"` // The inline body, which follows the message.
 	// Payload holds Body. The receiver may pass it to transport.ReleasePayload.
 	Payload []byte `msg:"-"`

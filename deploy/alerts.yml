@@ -346,3 +346,11 @@ groups:
         annotations:
           summary: 'Deleted buckets were kept after a forced failover'
           action: 'Have each owner delete the bucket, or accept it by setting or deleting its public access block.'
+
+      - alert: EpochstoreBothClustersForced
+        expr: max by (affected_site, affected_node) (epochstore_problem{kind="BothClustersForced"})
+        for: 0s
+        labels: {severity: warning}
+        annotations:
+          summary: 'Both clusters were forced before they met'
+          action: 'If cluster {{ $labels.affected_site }} was forced last, earlier writes have superseded its later ones. Repeat or restore those that the drain report lists as superseded.'

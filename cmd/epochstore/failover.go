@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -28,19 +29,25 @@ func newFailoverCommand() *cobra.Command {
 			"has not shipped drain when it is reachable again. If both clusters are up, use switchover.",
 	}
 	force := command.Flags().Bool("force", false, "replace the control group if the other cluster and the witness are both lost, or promote a standby that may run on old disks")
-	stopped := command.Flags().String("confirm-stopped", "", "with --force, state that every node of the other `cluster` is stopped")
-	unusedNames := command.Flags().StringSlice("confirm-unused", nil, "with --force, state that these `nodes` of the configuration file have never been members")
+	stoppedSites := command.Flags().StringSlice("confirm-stopped", nil, "with --force, state that every node at these `sites` is stopped: the other cluster, and optionally the witness")
+	afterGeneration := command.Flags().Uint32("after-generation", 0, "with --force, follow the earlier forced failover of the other cluster that printed this control `generation`")
+	parseOptions := addForkFlags(command)
 	setPromotionRunner(command, time.Minute, func(ctx context.Context, client *operator.Operator, cluster topology.Site) (*control.Configuration, error) {
 		other := cluster.GetPeer()
 		if *force {
-			if *stopped != other.String() {
-				return nil, fmt.Errorf("--force cannot fence cluster %s; stop all of its nodes, then add --confirm-stopped %s", other, other)
-			}
-			unused, err := parseNodeIDs(*unusedNames)
+			options, err := parseOptions()
 			if err != nil {
-				return nil, fmt.Errorf("--confirm-unused: %w", err)
+				return nil, err
 			}
-			return client.ForceFailover(ctx, cluster, unused...)
+			if options.Stopped, err = listStoppedWitnesses(*stoppedSites, other, client.GetConfiguration()); err != nil {
+				return nil, err
+			}
+			options.AfterGeneration = *afterGeneration
+			configuration, err := client.ForceFailover(ctx, cluster, options)
+			if err == nil && configuration.GetGeneration() > 0 {
+				fmt.Fprintf(command.OutOrStdout(), "The control generation is %d. If you force cluster %s before it has reached %s, add: --after-generation %[1]d\n", configuration.GetGeneration(), other, cluster)
+			}
+			return configuration, addAcceptingCommand(command, err)
 		}
 		configuration, err := client.Failover(ctx, cluster)
 		if errors.Is(err, control.ErrUnavailable) {
@@ -49,6 +56,21 @@ func newFailoverCommand() *cobra.Command {
 		return configuration, err
 	})
 	return command
+}
+
+// listStoppedWitnesses checks that sites, the value of --confirm-stopped, has the cluster other, and returns the witnesses of known if it has those too.
+func listStoppedWitnesses(sites []string, other topology.Site, known *control.Configuration) (witnesses []topology.NodeID, err error) {
+	if !slices.Contains(sites, other.String()) {
+		return nil, fmt.Errorf("--force cannot fence cluster %s; stop all of its nodes, then add --confirm-stopped %s", other, other)
+	}
+	for _, site := range sites {
+		if site == topology.Witness.String() {
+			witnesses = known.ListNodeIDs(topology.Witness)
+		} else if site != other.String() {
+			return nil, fmt.Errorf("--confirm-stopped names %q, expected %s or %[2]s,%s", site, other, topology.Witness)
+		}
+	}
+	return witnesses, nil
 }
 
 func newSwitchoverCommand() *cobra.Command {

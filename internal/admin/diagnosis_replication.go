@@ -43,7 +43,9 @@ func (d *diagnoser) checkBacklog(site topology.Site) {
 	if len(undrained) > 0 {
 		d.addProblem(problem.EpochUndrained, site, "Acknowledged changes of epoch %s may exist only on %s. %s", strings.Join(undrained, ", "), site, unshipped)
 	}
-	if d.status.Clusters[site.GetPeer()].Rebuilding {
+	if d.status.Clusters[site.GetPeer()].IsReconciliationDeferred {
+		d.addProblem(problem.ClusterRebuilding, site.GetPeer(), "Its disks are unverified, and it receives every record again once all nodes run this release. Finish the upgrade. %s", unshipped)
+	} else if d.status.Clusters[site.GetPeer()].Rebuilding {
 		d.addProblem(problem.ClusterRebuilding, site.GetPeer(), "%s", unshipped)
 	} else if site == d.status.Primary && d.status.Clusters[site.GetPeer()].Reconciling {
 		d.addProblem(problem.ClusterRebuilding, site.GetPeer(), "No control voter could tell whether its disks are old, so it receives every record again and keeps its own. %s", unshipped)

@@ -48,20 +48,21 @@ func (r revision) isAfter(other revision) bool {
 
 // deployment is the part of a control.Configuration that admin needs. It holds no secret.
 type deployment struct {
-	Revision       revision
-	Epoch          object.Epoch
-	Pending        *control.EpochRecord
-	Epochs         []control.EpochRecord
-	ShardCount     int
-	Nodes          []topology.Node
-	Voters         []topology.NodeID
-	Leaving        []topology.NodeID
-	Disks          []control.Disk
-	Clusters       map[topology.Site]*control.Cluster
-	ClusterVersion release.ClusterVersion
-	Retention      time.Duration
-	RevivedBuckets []string
-	AwaitedNodes   map[topology.Site][]topology.NodeID `json:",omitempty"`
+	Revision        revision
+	Epoch           object.Epoch
+	Pending         *control.EpochRecord
+	Epochs          []control.EpochRecord
+	ShardCount      int
+	Nodes           []topology.Node
+	Voters          []topology.NodeID
+	Leaving         []topology.NodeID
+	Disks           []control.Disk
+	Clusters        map[topology.Site]*control.Cluster
+	ClusterVersion  release.ClusterVersion
+	Retention       time.Duration
+	RevivedBuckets  []string
+	ForcedConflicts []control.ForcedConflict            `json:",omitempty"`
+	AwaitedNodes    map[topology.Site][]topology.NodeID `json:",omitempty"`
 }
 
 func getRevision(configuration *control.Configuration) revision {
@@ -80,20 +81,21 @@ func describeDeployment(configuration *control.Configuration) *deployment {
 		}
 	}
 	return &deployment{
-		Revision:       getRevision(configuration),
-		Epoch:          configuration.Epoch,
-		Pending:        configuration.Pending,
-		Epochs:         configuration.Epochs,
-		ShardCount:     configuration.ShardCount,
-		Nodes:          configuration.Nodes,
-		Voters:         configuration.Voters,
-		Leaving:        configuration.Leaving,
-		Disks:          configuration.Disks,
-		Clusters:       configuration.Clusters,
-		ClusterVersion: configuration.ClusterVersion,
-		Retention:      configuration.Settings.GetRetention(),
-		RevivedBuckets: revivedBuckets,
-		AwaitedNodes:   awaitedNodes,
+		Revision:        getRevision(configuration),
+		Epoch:           configuration.Epoch,
+		Pending:         configuration.Pending,
+		Epochs:          configuration.Epochs,
+		ShardCount:      configuration.ShardCount,
+		Nodes:           configuration.Nodes,
+		Voters:          configuration.Voters,
+		Leaving:         configuration.Leaving,
+		Disks:           configuration.Disks,
+		Clusters:        configuration.Clusters,
+		ClusterVersion:  configuration.ClusterVersion,
+		Retention:       configuration.Settings.GetRetention(),
+		RevivedBuckets:  revivedBuckets,
+		ForcedConflicts: configuration.ForcedConflicts,
+		AwaitedNodes:    awaitedNodes,
 	}
 }
 

@@ -42,6 +42,9 @@ type Status struct {
 	Epochs          []control.EpochRecord  `json:"epochs"`
 	ShardCount      int                    `json:"shard_count"`
 	ClusterVersion  release.ClusterVersion `json:"cluster_version"`
+	// ControlGeneration rises with each forced failover and recovery of the control group.
+	ControlGeneration uint32                   `json:"control_generation"`
+	ForcedConflicts   []control.ForcedConflict `json:"forced_conflicts,omitempty"`
 	// RevivedBuckets names the deleted buckets that were kept after a forced failover, for their uploads or because they had been created again.
 	RevivedBuckets []string                         `json:"revived_buckets,omitempty"`
 	Clusters       map[topology.Site]*ClusterStatus `json:"clusters"`
@@ -67,6 +70,8 @@ type ClusterStatus struct {
 	Rebuilding     bool `json:"rebuilding"`
 	// Reconciling is set while the cluster may run on old disks, and lacks a complete copy from the other one.
 	Reconciling bool `json:"reconciling,omitempty"`
+	// IsReconciliationDeferred means that this copy starts only at cluster version 4.
+	IsReconciliationDeferred bool `json:"is_reconciliation_deferred,omitempty"`
 	// AwaitedNodes missed a forced failover. The cluster cannot check its disks without them.
 	AwaitedNodes []topology.NodeID `json:"awaited_nodes,omitempty"`
 	// RestoringShards are being reconciled with the other cluster. They count as unknown.
@@ -149,18 +154,20 @@ func buildStatus(recent []*snapshot) *Status {
 	current := taken.deployment
 	epochs := control.Configuration{Epochs: current.Epochs}
 	status := &Status{
-		TakenAt:         taken.takenAt.UTC(),
-		Epoch:           current.Epoch,
-		Primary:         topology.GetOwner(current.Epoch),
-		Pending:         current.Pending,
-		UndrainedEpochs: epochs.ListEpochs(control.EpochUndrained),
-		AbandonedEpochs: epochs.ListEpochs(control.EpochAbandoned),
-		Epochs:          current.Epochs,
-		ShardCount:      current.ShardCount,
-		ClusterVersion:  current.ClusterVersion,
-		RevivedBuckets:  current.RevivedBuckets,
-		Clusters:        map[topology.Site]*ClusterStatus{},
-		histories:       taken.groupByHistory(),
+		TakenAt:           taken.takenAt.UTC(),
+		Epoch:             current.Epoch,
+		Primary:           topology.GetOwner(current.Epoch),
+		Pending:           current.Pending,
+		UndrainedEpochs:   epochs.ListEpochs(control.EpochUndrained),
+		AbandonedEpochs:   epochs.ListEpochs(control.EpochAbandoned),
+		Epochs:            current.Epochs,
+		ShardCount:        current.ShardCount,
+		ClusterVersion:    current.ClusterVersion,
+		RevivedBuckets:    current.RevivedBuckets,
+		ControlGeneration: current.Revision.Generation,
+		ForcedConflicts:   current.ForcedConflicts,
+		Clusters:          map[topology.Site]*ClusterStatus{},
+		histories:         taken.groupByHistory(),
 	}
 	for _, node := range current.Nodes {
 		status.Nodes = append(status.Nodes, buildNodeStatus(taken, node))
@@ -207,7 +214,7 @@ func (s *Status) findAbsentReplicas(taken *snapshot, cluster topology.Site) map[
 func buildClusterStatus(taken *snapshot, cluster topology.Site) *ClusterStatus {
 	current := taken.deployment
 	status := &ClusterStatus{Rebuilding: current.Clusters[cluster].Rebuilding, UnknownShards: taken.listUnknownShards(cluster)}
-	status.Reconciling = current.Clusters[cluster].Reconciling
+	status.Reconciling, status.IsReconciliationDeferred = current.Clusters[cluster].Reconciling, current.Clusters[cluster].IsReconciliationDeferred()
 	status.RestoringShards, status.Health = current.Clusters[cluster].ListRestoringShards(), current.Clusters[cluster].Health
 	status.AwaitedNodes, status.Copies = current.AwaitedNodes[cluster], buildCopyStatus(taken, cluster)
 	if len(status.UnknownShards) > 0 {

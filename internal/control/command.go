@@ -7,6 +7,8 @@ import (
 	"reflect"
 	"slices"
 	"time"
+
+	"github.com/epochstore/epochstore/internal/release"
 )
 
 // Command is a change to the Configuration. Each one is defined beside its apply method.
@@ -61,19 +63,20 @@ var commandTypes = map[string]reflect.Type{
 	"retire_disk":            reflect.TypeFor[RetireDisk](),
 	"finish_disk_evacuation": reflect.TypeFor[FinishDiskEvacuation](),
 
-	"change_nodes":        reflect.TypeFor[ChangeNodes](),
-	"retire_node":         reflect.TypeFor[RetireNode](),
-	"set_replicas":        reflect.TypeFor[SetReplicas](),
-	"finish_move":         reflect.TypeFor[FinishMove](),
-	"set_voters":          reflect.TypeFor[SetVoters](),
-	"finish_voter_change": reflect.TypeFor[FinishVoterChange](),
-	"rebuild_cluster":     reflect.TypeFor[RebuildCluster](),
-	"finish_rebuild":      reflect.TypeFor[FinishRebuild](),
-	"restore_shards":      reflect.TypeFor[RestoreShards](),
-	"finish_restore":      reflect.TypeFor[FinishRestore](),
-	"write_off_bodies":    reflect.TypeFor[WriteOffBodies](),
-	"record_health":       reflect.TypeFor[RecordHealth](),
-	"change_settings":     reflect.TypeFor[ChangeSettings](),
+	"change_nodes":         reflect.TypeFor[ChangeNodes](),
+	"retire_node":          reflect.TypeFor[RetireNode](),
+	"set_replicas":         reflect.TypeFor[SetReplicas](),
+	"finish_move":          reflect.TypeFor[FinishMove](),
+	"set_voters":           reflect.TypeFor[SetVoters](),
+	"finish_voter_change":  reflect.TypeFor[FinishVoterChange](),
+	"rebuild_cluster":      reflect.TypeFor[RebuildCluster](),
+	"finish_rebuild":       reflect.TypeFor[FinishRebuild](),
+	"begin_reconciliation": reflect.TypeFor[BeginReconciliation](),
+	"restore_shards":       reflect.TypeFor[RestoreShards](),
+	"finish_restore":       reflect.TypeFor[FinishRestore](),
+	"write_off_bodies":     reflect.TypeFor[WriteOffBodies](),
+	"record_health":        reflect.TypeFor[RecordHealth](),
+	"change_settings":      reflect.TypeFor[ChangeSettings](),
 }
 
 // windowedCommands are those that S3 users can cause in any number.
@@ -144,6 +147,9 @@ func (c *Configuration) Apply(command Command, now time.Time) (_ *Configuration,
 	if !isSummary && (next.CatalogRevision == c.CatalogRevision || next.Epoch != c.Epoch) {
 		next.recordTopologyChanges(c)
 		next.TopologyRevision = next.Revision + 1
+	}
+	if c.ClusterVersion >= release.VersionSettledKeys {
+		next.ChangedAt = now.UTC()
 	}
 	next.Revision++
 	return next, nil

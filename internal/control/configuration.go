@@ -30,6 +30,8 @@ type Configuration struct {
 	HistoryStartedAt time.Time `json:"history_started_at,omitzero"`
 	// Revision rises with every change.
 	Revision uint64 `json:"revision"`
+	// ChangedAt is the wall-clock time of the change that has Revision, from release.VersionSettledKeys. See GetStateDate.
+	ChangedAt time.Time `json:"changed_at,omitzero"`
 	// TopologyRevision is the Revision of the last change that was not to the catalog or to BacklogSummaries alone.
 	TopologyRevision uint64 `json:"topology_revision"`
 	// CatalogRevision rises with every change to Catalog.
@@ -69,6 +71,8 @@ type Configuration struct {
 	// Forks holds, for each earlier generation of the control group, the last
 	// CatalogRevision that the forced failover which replaced or skipped it kept.
 	Forks []uint64 `json:"forks,omitempty"`
+	// ForcedConflicts lists the forced failovers that this group learned of only by a merge.
+	ForcedConflicts []ForcedConflict `json:"forced_conflicts,omitempty"`
 	// RecoveredBuckets lists the buckets that RecoverBuckets took over from replaced control groups.
 	RecoveredBuckets []object.BucketID `json:"recovered_buckets,omitempty"`
 	// RevivedBuckets lists the buckets that a replaced control group had deleted.

@@ -65,15 +65,6 @@ func (c *Configuration) RequestCompleteCopy() {
 	}
 }
 
-// RequestStandbyReconciliation sets Reconciling and ForcedIncarnation for the peer of the forced cluster in c, the
-// first Configuration of a new control group. It does nothing during a rebuild, which has its own complete copy.
-func (c *Configuration) RequestStandbyReconciliation() {
-	cluster := c.Clusters[c.GetForcedCluster().GetPeer()]
-	if c.ClusterVersion >= release.VersionKeyUnits && c.HasServed && !cluster.Rebuilding {
-		cluster.Reconciling, cluster.ForcedIncarnation = true, max(cluster.getHighestIncarnation()+1, uint32(c.Pending.Epoch))
-	}
-}
-
 // CheckReconciled returns an error if cluster is the standby and has Reconciling set.
 func (c *Configuration) CheckReconciled(cluster topology.Site) error {
 	if cluster != c.GetPrimary().GetPeer() || !c.Clusters[cluster].Reconciling {

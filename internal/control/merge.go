@@ -38,7 +38,7 @@ type MergeConfiguration struct {
 // GetClusterVersion implements release.VersionedCommand.
 func (MergeConfiguration) GetClusterVersion() release.ClusterVersion { return release.VersionKeyUnits }
 
-func (m MergeConfiguration) apply(c *Configuration, _ time.Time) error {
+func (m MergeConfiguration) apply(c *Configuration, now time.Time) error {
 	replaced, err := m.Replaced.clone()
 	if err != nil {
 		return err
@@ -56,6 +56,7 @@ func (m MergeConfiguration) apply(c *Configuration, _ time.Time) error {
 		c.mergeCluster(replaced, site)
 	}
 	c.mergeWitness(replaced)
+	c.recordForcedConflicts(replaced, now)
 	if m.IsCatalogMerged {
 		c.MergedRevisions = c.MergedRevisions.addRevisions(replaced.getHistory()...)
 	}

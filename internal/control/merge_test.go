@@ -30,9 +30,9 @@ var mergeClasses = map[reflect.Type]fieldClasses{
 	reflect.TypeFor[MachineState](): {combined: []string{"Configuration", "Watermarks"}, reset: []string{"seedAttemptID", "backlogs"}},
 	reflect.TypeFor[Configuration](): {
 		merged:   []string{"ClusterVersion", "HasServed", "Nodes", "Leaving", "Retired", "Disks", "ChangeRevisions", "Settings"},
-		combined: []string{"Catalog", "Clusters", "Epochs", "RevivedBuckets", "MergedRevisions", "MergedCatalogRevisions", "RevocationRevision"},
+		combined: []string{"Catalog", "Clusters", "Epochs", "ForcedConflicts", "RevivedBuckets", "MergedRevisions", "MergedCatalogRevisions", "RevocationRevision"},
 		kept: []string{"FormatVersion", "Revision", "TopologyRevision", "CatalogRevision", "Epoch", "Pending", "Forwarding", "SkipsEpochs",
-			"DrainedThrough", "BacklogSummaries", "ShardCount", "Forks", "RecoveredBuckets", "RecentDeletions", "SecretsKeyID", "HistoryID", "HistoryStartedAt"},
+			"DrainedThrough", "BacklogSummaries", "ShardCount", "Forks", "RecoveredBuckets", "RecentDeletions", "SecretsKeyID", "HistoryID", "HistoryStartedAt", "ChangedAt"},
 		reset: []string{"Voters", "InitialVoters", "DepartingVoters", "SeedWatermarks", "SeedBacklogs", "AwaitedNodes", "TransferredNodes", "SupersededWitnesses"},
 	},
 	reflect.TypeFor[Cluster](): {

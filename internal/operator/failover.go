@@ -64,18 +64,21 @@ func describeUnfinishedPromotion(ctx context.Context, err error, cluster topolog
 
 // ForceFailover is Failover for a control group that has lost its quorum: it
 // starts a new group on the nodes of cluster. The caller vouches that the other
-// cluster is stopped, because nothing else fences it, and that the nodes in unused have never been members.
-func (o *Operator) ForceFailover(ctx context.Context, cluster topology.Site, unused ...topology.NodeID) (*control.Configuration, error) {
+// cluster is stopped, because nothing else fences it.
+func (o *Operator) ForceFailover(ctx context.Context, cluster topology.Site, options ForkOptions) (*control.Configuration, error) {
 	if configuration, err := o.promoteCluster(ctx, cluster, true); !errors.Is(err, control.ErrUnavailable) {
 		return configuration, err
 	}
 	o.discoverMembers(ctx)
-	if err := o.checkNotRetired(cluster, unused); err != nil {
+	if err := o.checkNotRetired(cluster, options.Unused); err != nil {
 		return nil, err
 	}
 	known := o.GetConfiguration()
 	if running := o.Exchange(ctx, known.ListNodeIDs(cluster.GetPeer()), nil); len(running) > 0 {
 		return nil, fmt.Errorf("nodes %v of cluster %s are running; stop them, or restore the control group's quorum", running, cluster.GetPeer())
+	}
+	if running := o.Exchange(ctx, options.Stopped, nil); len(running) > 0 {
+		return nil, fmt.Errorf("--confirm-stopped names %v, which are running; nothing was changed", running)
 	}
 	reachable := o.Exchange(ctx, known.ListNodeIDs(cluster), nil)
 	if len(reachable) == 0 {
@@ -91,13 +94,20 @@ func (o *Operator) ForceFailover(ctx context.Context, cluster topology.Site, unu
 	if err != nil {
 		return nil, err
 	}
-	base.watermarks = base.watermarks.MergeWatermarks(o.fetchWitnessWatermarks(ctx, base))
+	o.addWitnessEvidence(ctx, &base)
 	if err := o.checkLogs(ctx, base, cluster, reachable); err != nil {
 		return nil, err
 	}
-	base.possibleMembers = o.listPossibleMembers(base.configuration, unused, cluster, topology.Witness)
-	forced, err := base.configuration.ForceFailoverAfter(base.generation, cluster, base.listVoterCandidates())
+	base.possibleMembers = o.listPossibleMembers(base.configuration, options.Unused, cluster, topology.Witness)
+	generation, err := options.getReplacedGeneration(base)
 	if err != nil {
+		return nil, err
+	}
+	forced, err := base.configuration.ForceFailoverAfter(generation, cluster, base.listVoterCandidates())
+	if err != nil {
+		return nil, err
+	}
+	if err := options.checkStateAccepted(base); err != nil {
 		return nil, err
 	}
 	if err := o.startControlGroup(ctx, base, forced, reachable); err != nil {

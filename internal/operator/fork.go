@@ -22,9 +22,11 @@ type forkBase struct {
 	source        topology.NodeID // Has the catalog of configuration. Zero selects the node that sent it to the Operator.
 	generation    uint32          // The latest that any node has learned of.
 	watermarks    control.NodeWatermarks
-	// watermarkNodes are the nodes that supplied watermarks to findForkBase.
+	// watermarkNodes are the nodes that supplied watermarks.
 	watermarkNodes []topology.NodeID
-	backlogs       *control.Backlogs // The latest that any node has of the newest generation, or nil.
+	// currentNodes is the result of listCurrentNodes for the nodes that were asked for their state.
+	currentNodes []topology.NodeID
+	backlogs     *control.Backlogs // The latest that any node has of the newest generation, or nil.
 	// candidates are the nodes that can vote from the start, because they have no state to merge first.
 	candidates []topology.Node
 	// fullNodes have no space for a Configuration. A new group cannot start while one of its initial voters has none.
@@ -50,10 +52,8 @@ func (o *Operator) findForkBase(ctx context.Context, nodes []topology.NodeID) (f
 		if state.LacksSpace {
 			base.fullNodes = append(base.fullNodes, node)
 		}
-		if len(state.Watermarks) > 0 {
-			base.watermarkNodes = append(base.watermarkNodes, node)
-		}
-		base.generation, base.watermarks = max(base.generation, state.Generation), base.watermarks.MergeWatermarks(state.Watermarks)
+		base.addWatermarks(node, state.Watermarks)
+		base.generation = max(base.generation, state.Generation)
 		isCurrent := state.Configuration.GetGeneration() == newest.GetGeneration()
 		if isCurrent && state.Backlogs.Sequence > cmp.Or(base.backlogs, new(control.Backlogs)).Sequence {
 			base.backlogs = &state.Backlogs
@@ -66,7 +66,14 @@ func (o *Operator) findForkBase(ctx context.Context, nodes []topology.NodeID) (f
 		state := states[node.ID]
 		return !slices.Contains(nodes, node.ID) || slices.Contains(base.configuration.Leaving, node.ID) || state != nil && !base.configuration.IncludesState(state)
 	})
+	base.currentNodes = o.listCurrentNodes(ctx, nodes)
 	return base, nil
+}
+
+func (b *forkBase) addWatermarks(source topology.NodeID, watermarks control.NodeWatermarks) {
+	if len(watermarks) > 0 {
+		b.watermarks, b.watermarkNodes = b.watermarks.MergeWatermarks(watermarks), append(b.watermarkNodes, source)
+	}
 }
 
 // listVoterCandidates returns the candidates that are not in fullNodes. If there is none, it returns all, which startControlGroup refuses.
@@ -83,15 +90,13 @@ func (o *Operator) startControlGroup(ctx context.Context, base forkBase, first *
 	if full := slices.DeleteFunc(slices.Clone(base.fullNodes), func(node topology.NodeID) bool { return !slices.Contains(first.InitialVoters, node) }); len(full) > 0 {
 		return fmt.Errorf("%w on nodes %v; free some and repeat the command; nothing was changed", ErrNoConfigurationSpace, full)
 	}
-	current := o.listCurrentNodes(ctx, nodes)
-	if len(current) < len(nodes) {
+	if len(control.SubtractNodes(nodes, base.currentNodes)) > 0 {
 		first.RequestCompleteCopy()
 	}
-	// A recovery hears from every voter that will return, and each restarted one may have watermarks as old as the standby's disks.
-	hasCurrentWatermarks := slices.ContainsFunc(base.watermarkNodes, func(node topology.NodeID) bool { return slices.Contains(current, node) })
-	lacksWatermarks := len(base.watermarks) == 0 || first.Pending.Reason == control.ReasonRecovery && !hasCurrentWatermarks
+	// A restarted voter may have watermarks that are as old as the standby's disks.
+	hasCurrentWatermarks := slices.ContainsFunc(base.watermarkNodes, func(node topology.NodeID) bool { return slices.Contains(base.currentNodes, node) })
 	// The base of a repeated command has the watermarks of the interrupted one in SeedWatermarks, and its request.
-	if lacksWatermarks && !base.configuration.SkipsEpochs {
+	if !hasCurrentWatermarks && !base.configuration.SkipsEpochs {
 		first.RequestStandbyReconciliation()
 	}
 	first.SeedWatermarks = first.SeedWatermarks.MergeWatermarks(base.watermarks)

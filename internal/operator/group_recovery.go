@@ -17,9 +17,8 @@ var ErrHasQuorum = errors.New("the control group has a leader; nothing was chang
 var ErrNoControlState = errors.New("no running node has a copy of the control data; start one that has")
 
 // RecoverControlGroup replaces a control group that has lost its state, from the newest copy that any node has.
-// Every member must answer, except those in stopped, because silent ones could be a quorum of later voters.
-// The caller vouches that the nodes in unused have never been members.
-func (o *Operator) RecoverControlGroup(ctx context.Context, stopped []topology.NodeID, unused ...topology.NodeID) (*control.Configuration, error) {
+// Every member must answer, except options.Stopped, because silent ones could be a quorum of later voters.
+func (o *Operator) RecoverControlGroup(ctx context.Context, options ForkOptions) (*control.Configuration, error) {
 	if _, err := o.Refresh(ctx); err == nil {
 		return nil, ErrHasQuorum
 	} else if !errors.Is(err, control.ErrUnavailable) {
@@ -28,16 +27,16 @@ func (o *Operator) RecoverControlGroup(ctx context.Context, stopped []topology.N
 	o.discoverMembers(ctx)
 	running := o.Exchange(ctx, o.GetConfiguration().ListMemberIDs(), nil)
 	for _, cluster := range topology.Clusters {
-		if err := o.checkNotRetired(cluster, unused); err != nil {
+		if err := o.checkNotRetired(cluster, options.Unused); err != nil {
 			return nil, err
 		}
 	}
 	known := o.GetConfiguration()
 	silent := control.SubtractNodes(known.ListMemberIDs(), running)
-	if unconfirmed := control.SubtractNodes(silent, stopped); len(unconfirmed) > 0 {
+	if unconfirmed := control.SubtractNodes(silent, options.Stopped); len(unconfirmed) > 0 {
 		return nil, fmt.Errorf("nodes %v do not answer; start them, on empty disks if necessary, or stop them and name them in --confirm-stopped", unconfirmed)
 	}
-	if mistaken := control.SubtractNodes(stopped, silent); len(mistaken) > 0 {
+	if mistaken := control.SubtractNodes(options.Stopped, silent); len(mistaken) > 0 {
 		return nil, fmt.Errorf("--confirm-stopped names %v, which are running or are not members", mistaken)
 	}
 	if known.Revision <= control.InitialRevision {
@@ -47,8 +46,11 @@ func (o *Operator) RecoverControlGroup(ctx context.Context, stopped []topology.N
 	if err != nil {
 		return nil, err
 	}
-	recovered, err := base.configuration.RecoverGroup(base.generation, stopped)
+	recovered, err := base.configuration.RecoverGroup(base.generation, options.Stopped)
 	if err != nil {
+		return nil, err
+	}
+	if err := options.checkStateAccepted(base); err != nil {
 		return nil, err
 	}
 	recovered.SeedBacklogs = cmp.Or(base.backlogs, recovered.SeedBacklogs)

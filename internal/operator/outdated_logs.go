@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -18,15 +17,17 @@ import (
 // ErrOutdatedLogs is the refusal of ForceFailover to promote a cluster in which every shard has lost committed entries.
 var ErrOutdatedLogs = errors.New("the running nodes have only old or empty disks")
 
-// fetchWitnessWatermarks returns the watermarks of the running witnesses. It omits those
+// addWitnessEvidence adds the running witnesses to the watermarks and the currentNodes of base. It omits those
 // of another generation than base, because a forced failover may have given up their entries.
-func (o *Operator) fetchWitnessWatermarks(ctx context.Context, base forkBase) (watermarks control.NodeWatermarks) {
+func (o *Operator) addWitnessEvidence(ctx context.Context, base *forkBase) {
 	for _, witness := range o.Exchange(ctx, base.configuration.ListNodeIDs(topology.Witness), nil) {
-		if state, err := o.GetForkState(ctx, witness); err == nil && state.Configuration.GetGeneration() == base.configuration.GetGeneration() {
-			watermarks = watermarks.MergeWatermarks(state.Watermarks)
+		state, err := o.GetForkState(ctx, witness)
+		if err != nil || state.Configuration.GetGeneration() != base.configuration.GetGeneration() {
+			continue
 		}
+		base.addWatermarks(witness, state.Watermarks)
+		base.currentNodes = append(base.currentNodes, o.listCurrentNodes(ctx, []topology.NodeID{witness})...)
 	}
-	return watermarks
 }
 
 // checkLogs returns ErrOutdatedLogs unless, for some shard of cluster, one of nodes has a log that reaches the watermarks of base.

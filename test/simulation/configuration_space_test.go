@@ -129,7 +129,7 @@ func TestForcedFailoverSucceedsAsTheFirstChangeOnAFullDisk(t *testing.T) {
 		time.Sleep(pastLease) // No earlier Configuration is still in transit when the disk fills.
 		machines := d.listMachines(topology.ClusterB)[1:2]
 		machines[0].process.trap.Store(new(failConfigurationWrite))
-		_, err := d.newOperator(d.config.GetNodes()).ForceFailover(newRecoveryContext(t), topology.ClusterB)
+		_, err := d.newOperator(d.config.GetNodes()).ForceFailover(newRecoveryContext(t), topology.ClusterB, operator.ForkOptions{})
 		require.NoError(t, err)
 		d.startStoppedMachines()
 		d.restoreSpace(machines)
@@ -147,7 +147,7 @@ func TestForcedFailoverChangesNothingIfEveryDiskIsFull(t *testing.T) {
 		for _, m := range d.listMachines(topology.ClusterB) {
 			m.process.trap.Store(new(failConfigurationWrite))
 		}
-		if _, err := d.newOperator(d.config.GetNodes()).ForceFailover(newRecoveryContext(t), topology.ClusterB); !errors.Is(err, operator.ErrNoConfigurationSpace) {
+		if _, err := d.newOperator(d.config.GetNodes()).ForceFailover(newRecoveryContext(t), topology.ClusterB, operator.ForkOptions{}); !errors.Is(err, operator.ErrNoConfigurationSpace) {
 			t.Errorf("ForceFailover returned %v, expected %v", err, operator.ErrNoConfigurationSpace)
 		}
 		for _, m := range d.listMachines(topology.ClusterB) {

@@ -20,8 +20,10 @@ func (d *deployment) listVoterMajority() []*machine {
 }
 
 func (d *deployment) recoverControlGroup(stopped ...topology.NodeID) error {
-	_, err := d.newOperator(d.config.GetNodes()).RecoverControlGroup(newRecoveryContext(d.t), stopped, d.listSpareIDs()...)
-	return err
+	return runAcceptingState(operator.ForkOptions{Stopped: stopped, Unused: d.listSpareIDs()}, func(options operator.ForkOptions) error {
+		_, err := d.newOperator(d.config.GetNodes()).RecoverControlGroup(newRecoveryContext(d.t), options)
+		return err
+	})
 }
 
 // runControlLoss checks that the object from before the loss and a later one reach both clusters.

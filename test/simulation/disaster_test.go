@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -27,8 +28,24 @@ func newRecoveryContext(t *testing.T) context.Context {
 
 // forceFailover uses a new Operator which, like a new command, knows only what the running nodes know.
 func (d *deployment) forceFailover(site topology.Site) {
-	_, err := operator.New(d.operatorTransport, d.config.GetNodes()).ForceFailover(newRecoveryContext(d.t), site)
-	require.NoError(d.t, err)
+	d.forceFailoverWithOptions(site, operator.ForkOptions{})
+}
+
+func (d *deployment) forceFailoverWithOptions(site topology.Site, options operator.ForkOptions) {
+	require.NoError(d.t, runAcceptingState(options, func(options operator.ForkOptions) error {
+		_, err := operator.New(d.operatorTransport, d.config.GetNodes()).ForceFailover(newRecoveryContext(d.t), site, options)
+		return err
+	}))
+}
+
+// runAcceptingState calls run, and again with the date of the control state if run asks for that.
+func runAcceptingState(options operator.ForkOptions, run func(operator.ForkOptions) error) error {
+	err := run(options)
+	if refusal, isRefusal := errors.AsType[*operator.StateNotAcceptedError](err); isRefusal {
+		options.AcceptedStateDate = &refusal.Date
+		return run(options)
+	}
+	return err
 }
 
 func TestSeededForcedFailoverPastUnknownEpochs(t *testing.T) {

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"testing"
@@ -8,7 +9,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/epochstore/epochstore/internal/admin/problem"
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/operator"
 	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/tools/s3client"
@@ -23,12 +26,16 @@ func (d *deployment) stopRunningMachines() {
 	}
 }
 
-// forceAlone stops every machine, and then starts and forces the cluster at site.
-func (d *deployment) forceAlone(site topology.Site) {
+// restartAlone stops every machine, and then starts the cluster at site.
+func (d *deployment) restartAlone(site topology.Site) {
 	d.stopRunningMachines()
 	for _, m := range d.listMachines(site) {
 		m.start()
 	}
+}
+
+func (d *deployment) forceAlone(site topology.Site) {
+	d.restartAlone(site)
 	d.forceFailover(site)
 }
 
@@ -65,11 +72,38 @@ func TestDeleteAfterTheSecondOfTwoForcedFailoversIsNotUndone(t *testing.T) {
 	runBucketTest(t, func(f bucketFixture) {
 		f.forceAlone(topology.ClusterA)
 		f.putResource("key", "", "content")
-		f.forceAlone(topology.ClusterB)
+		generation := require.Value(f.admin.GetStatus(f.t.Context())).ControlGeneration
+		f.restartAlone(topology.ClusterB)
+		f.forceFailoverWithOptions(topology.ClusterB, operator.ForkOptions{AfterGeneration: generation})
 		f.requireStatus(topology.ClusterB, s3client.Request{Method: http.MethodDelete, Key: "key"}, http.StatusNoContent, "a DELETE")
 		f.startStoppedMachines()
 		time.Sleep(pastLease)
-		knownbug.ExpectFailure(f.t, "fencing-13", f.checkStatusAfterDrain("key", http.StatusNotFound))
+		require.NoError(f.t, f.checkStatusAfterDrain("key", http.StatusNotFound))
+	})
+}
+
+// Without --after-generation, nothing orders the two. The delete loses, and the operator is told where to find it.
+func TestUnorderedForcedFailoversAreReportedWithTheSupersededWrites(t *testing.T) {
+	runBucketTest(t, func(f bucketFixture) {
+		f.forceAlone(topology.ClusterA)
+		f.putResource("key", "", "content")
+		f.restartAlone(topology.ClusterB)
+		if _, isRefusal := errors.AsType[*operator.StateNotAcceptedError](f.forceStandbyWithFile(f.config.GetNodes())); !isRefusal {
+			f.t.Fatal("the second forced failover did not ask for the date of its state")
+		}
+		f.forceFailover(topology.ClusterB)
+		forcedEpoch := require.Value(f.newOperator(f.config.GetNodes()).Refresh(f.t.Context())).Epoch
+		f.requireStatus(topology.ClusterB, s3client.Request{Method: http.MethodDelete, Key: "key"}, http.StatusNoContent, "a DELETE")
+		f.startStoppedMachines()
+		f.waitForProblem(problem.BothClustersForced, true)
+		require.NoError(f.t, f.waitUntilDrained())
+		conflicts := require.Value(f.admin.GetStatus(f.t.Context())).ForcedConflicts
+		if len(conflicts) != 1 || conflicts[0].LosingEpoch != forcedEpoch {
+			f.t.Fatalf("the conflicts are %+v, expected one that epoch %d has lost", conflicts, forcedEpoch)
+		}
+		if keys := require.Value(f.admin.GetDrainReport(f.t.Context(), forcedEpoch, 10)).SupersededKeys; len(keys) != 1 || keys[0].Key != "key" {
+			f.t.Errorf("the superseded keys are %+v, expected the deleted one", keys)
+		}
 	})
 }
 

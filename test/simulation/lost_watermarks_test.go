@@ -11,7 +11,8 @@ import (
 
 	"github.com/epochstore/epochstore/internal/admin/problem"
 	"github.com/epochstore/epochstore/internal/control"
-	"github.com/epochstore/epochstore/internal/testutil/knownbug"
+	"github.com/epochstore/epochstore/internal/control/placement"
+	"github.com/epochstore/epochstore/internal/operator"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/tools/s3client"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -212,6 +213,60 @@ func TestOldStandbyIsReconciledAfterAForcedFailoverWithOldWatermarks(t *testing.
 		f.listMachines(topology.Witness)[0].start()
 		f.forcePrimaryAndStartMachines()
 		require.Value(f.operator.Failover(newRecoveryContext(f.t), topology.ClusterB))
-		knownbug.ExpectFailure(f.t, "admin5-03-forced", f.checkShippedObject())
+		f.requireObjectStatus("shipped", http.StatusOK, "the shipped object")
+	})
+}
+
+func TestForcedFailoverWithARunningWitnessRequestsNoCopyToTheStandby(t *testing.T) {
+	runBucketTest(t, func(f bucketFixture) {
+		time.Sleep(pastLease)
+		f.stopSites(topology.ClusterA, topology.ClusterB)
+		f.cutRoutes(route.isBetweenSites)
+		for _, m := range f.listMachines(topology.ClusterB) {
+			m.start()
+		}
+		if standby := require.Value(f.newOperator(f.config.GetNodes()).ForceFailover(newRecoveryContext(f.t), topology.ClusterB, operator.ForkOptions{})).Clusters[topology.ClusterA]; standby.Reconciling {
+			f.t.Errorf("the standby is %+v, expected no reconciliation", standby)
+		}
+	})
+}
+
+// The copy ends while the control group has no quorum, so neither the end of the rebuild nor a later watermark is recorded.
+func TestRebuildRestartsAfterAForcedFailoverWithOldWatermarks(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		d := startDeployment(t, layout{nodeCount: 6, spareCount: placement.ReplicaCount, shardCount: 2, repairDelay: control.DefaultRepairDelay})
+		d.newDriver(drawBodySize)
+		f, retired := bucketFixture{d, d.makeWorkloadOptions("", nil).Client}, d.listMachines(topology.ClusterB)
+		f.putResource("shipped", "", "content")
+		f.stopSites(topology.ClusterB)
+		run := &procedureRun{injector: &injector{deployment: d}}
+		successors := run.startSpares(topology.ClusterB, placement.ReplicaCount)
+		heal := f.cutRoutes(isBetweenClusters)
+		require.NoError(t, f.operator.Rebuild(newRecoveryContext(t), topology.ClusterB, successors, true))
+		run.discardMachines(retired)
+		time.Sleep(2 * pastLease)
+		for _, m := range slices.Concat(f.listMachines(topology.ClusterA)[:2], f.listMachines(topology.Witness)) {
+			m.stop(0)
+		}
+		backups := f.copyDisks(topology.ClusterB)
+		heal()
+		time.Sleep(4 * pastLease)
+		f.restartAlone(topology.ClusterA)
+		for m, disk := range backups {
+			m.disk = disk
+		}
+		f.forceFailoverWithOptions(topology.ClusterA, operator.ForkOptions{Unused: d.listSpareIDs()})
+		f.startStoppedMachines()
+		require.Value(f.operator.WaitUntilRebuilt(newRecoveryContext(t), topology.ClusterB))
+		require.NoError(t, f.waitUntilDrained())
+		require.Value(f.operator.Switchover(newRecoveryContext(t), topology.ClusterB))
+		client := require.Value(s3client.New(f.config.GetEndpoints(topology.ClusterB)[len(retired)], f.client))
+		defer client.CloseIdleConnections()
+		var response s3client.Response
+		require.NoError(t, client.Do(&s3client.Request{Method: http.MethodGet, Bucket: "simulation", Key: "shipped"}, &response))
+		if status := response.Header.StatusCode(); status != http.StatusOK {
+			t.Errorf("a GET on the rebuilt cluster has status %d, expected %d", status, http.StatusOK)
+		}
 	})
 }

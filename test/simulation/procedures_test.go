@@ -325,8 +325,10 @@ func (p *procedureRun) forceFailoverWithBacklog() {
 	}
 	heal()
 	p.runInterrupted("failover --force", survivor, rollback, func(ctx context.Context, o *operator.Operator) error {
-		_, err := o.ForceFailover(ctx, survivor, p.listSpareIDs()...)
-		return err
+		return runAcceptingState(operator.ForkOptions{Unused: p.listSpareIDs()}, func(options operator.ForkOptions) error {
+			_, err := o.ForceFailover(ctx, survivor, options)
+			return err
+		})
 	})
 	p.sleepRandomly()
 	p.startStoppedMachines()
@@ -347,10 +349,12 @@ func (p *procedureRun) recoverControl() {
 	}
 	p.startStoppedMachines()
 	p.runInterrupted("control recover", p.findPrimary(), nil, func(ctx context.Context, o *operator.Operator) error {
-		if _, err := o.RecoverControlGroup(ctx, nil, p.listSpareIDs()...); !errors.Is(err, operator.ErrHasQuorum) {
-			return err
-		}
-		return nil
+		return runAcceptingState(operator.ForkOptions{Unused: p.listSpareIDs()}, func(options operator.ForkOptions) error {
+			if _, err := o.RecoverControlGroup(ctx, options); !errors.Is(err, operator.ErrHasQuorum) {
+				return err
+			}
+			return nil
+		})
 	})
 }
 

@@ -12,7 +12,6 @@ import (
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/control/placement"
 	"github.com/epochstore/epochstore/internal/operator"
-	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -52,7 +51,7 @@ func (d *deployment) newOperator(nodes []topology.Node) *operator.Operator {
 }
 
 func (d *deployment) forceStandbyWithFile(nodes []topology.Node, unused ...topology.NodeID) error {
-	_, err := d.newOperator(nodes).ForceFailover(newRecoveryContext(d.t), topology.ClusterB, unused...)
+	_, err := d.newOperator(nodes).ForceFailover(newRecoveryContext(d.t), topology.ClusterB, operator.ForkOptions{Unused: unused})
 	return err
 }
 
@@ -80,17 +79,53 @@ func TestClusterWithSparesIsForcedOnceTheyAreConfirmedAsUnused(t *testing.T) {
 	})
 }
 
+// requireStateFromBefore returns the date of err, which must be the refusal of a control state from before limit that has the member b0.
+func requireStateFromBefore(t *testing.T, err error, limit time.Time) time.Time {
+	t.Helper()
+	refusal, isRefusal := errors.AsType[*operator.StateNotAcceptedError](err)
+	if !isRefusal || !refusal.Date.Before(limit) || limit.Sub(refusal.Date) > time.Minute || !strings.Contains(err.Error(), "b0 b1 b2") {
+		t.Fatalf("the command returned %v, expected a refusal with the old members and a date shortly before %v", err, limit)
+	}
+	return refusal.Date
+}
+
 func TestRetiredClusterCannotBeForcedWithAFileFromBeforeTheRebuild(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		d := startOnlyRetiredNodes(t)
-		var violation error
-		if err := d.forceStandbyWithFile(d.config.GetInitialNodes()); err == nil {
-			violation = errors.New("the retired nodes of cluster b were promoted")
-		} else {
-			t.Logf("the forced failover failed: %v", err)
+		d := startDeploymentWithSpares(t)
+		time.Sleep(time.Minute)
+		require.Value(d.operator.Submit(t.Context(), control.CreateUser{Name: "ann", Key: control.GenerateAccessKey()}))
+		time.Sleep(pastLease)
+		rebuiltAt, retired := time.Now(), d.rebuildStoppedStandby()
+		d.stopRunningMachines()
+		for _, m := range retired {
+			m.start()
 		}
-		knownbug.ExpectFailure(t, "forced-retired-old-file", violation)
+		otherDate := requireStateFromBefore(t, d.forceStandbyWithFile(d.config.GetInitialNodes()), rebuiltAt).Add(time.Second)
+		command := d.newOperator(d.config.GetInitialNodes())
+		_, err := command.ForceFailover(newRecoveryContext(t), topology.ClusterB, operator.ForkOptions{AcceptedStateDate: &otherDate})
+		requireStateFromBefore(t, err, rebuiltAt)
+		command.Exchange(t.Context(), command.GetConfiguration().ListMemberIDs(), nil)
+		if generation := command.GetConfiguration().GetGeneration(); generation != 0 {
+			t.Errorf("the generation is %d after two refusals, expected 0", generation)
+		}
+	})
+}
+
+func TestControlGroupIsNotRecoveredFromRetiredNodesWithAFileFromBeforeTheRebuild(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		d := startDeploymentWithSpares(t)
+		time.Sleep(pastLease)
+		rebuiltAt, retired := time.Now(), d.rebuildStoppedStandby()
+		d.stopRunningMachines()
+		wiped := slices.Concat(d.listMachines(topology.ClusterA), d.listMachines(topology.Witness))
+		wipeMachines(wiped)
+		for _, m := range slices.Concat(wiped, retired) {
+			m.start()
+		}
+		_, err := d.newOperator(d.config.GetInitialNodes()).RecoverControlGroup(newRecoveryContext(t), operator.ForkOptions{})
+		requireStateFromBefore(t, err, rebuiltAt)
 	})
 }
 

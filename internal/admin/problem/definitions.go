@@ -40,6 +40,7 @@ const (
 	CertificateExpiring    Kind = "CertificateExpiring"
 	ErasureOverdue         Kind = "ErasureOverdue"
 	BucketRevived          Kind = "BucketRevived"
+	BothClustersForced     Kind = "BothClustersForced"
 	DamageFound            Kind = "DamageFound"
 	PackDiskSlow           Kind = "PackDiskSlow"
 	Evacuating             Kind = "Evacuating"
@@ -121,6 +122,8 @@ var definitions = []definition{
 		`Run "epochstore compact", which erases it or names the obstacle.`},
 	{BucketRevived, Warning, 0, "Deleted buckets were kept after a forced failover",
 		"Have each owner delete the bucket, or accept it by setting or deleting its public access block."},
+	{BothClustersForced, Warning, 0, "Both clusters were forced before they met",
+		`If cluster {site} was forced last, earlier writes have superseded its later ones. Repeat or restore those that the drain report lists as superseded.`},
 	{DamageFound, Info, 0, "Checksums have failed in cluster {site}",
 		"Damaged data is restored from other copies. Replace the disk if the count keeps rising."},
 	{PackDiskSlow, Info, 0, "Pack disks of cluster {site} are slow",

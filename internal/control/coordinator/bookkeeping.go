@@ -33,8 +33,8 @@ func planBookkeeping(v *view) control.Command {
 				return control.RecordShipped{Cluster: site, Through: through, DrainDates: dates}
 			}
 		}
-		if cluster := c.Clusters[site]; cluster.Rebuilding && v.isCopied(site) && v.rebuildTargets.areShipped(c, site) || cluster.Reconciling && v.isReconciled(site) {
-			return control.FinishRebuild{Cluster: site, Incarnation: cluster.Incarnation}
+		if command := v.planCompleteCopy(site); command != nil {
+			return command
 		}
 		for _, shard := range c.Clusters[site].ListRestoringShards() {
 			if incarnation := c.GetRestoreIncarnation(site, shard); v.getShards(site)[shard].RestoredIncarnation == incarnation {
@@ -56,6 +56,23 @@ func planBookkeeping(v *view) control.Command {
 		return copies
 	}
 	return planClusterVersion(v)
+}
+
+// planCompleteCopy starts a deferred reconciliation of the cluster at site, and ends its rebuild and its reconciliation once neither is incomplete.
+func (v *view) planCompleteCopy(site topology.Site) control.Command {
+	c, cluster := v.configuration, v.configuration.Clusters[site]
+	switch {
+	case !cluster.Rebuilding && !cluster.Reconciling:
+	case cluster.IsReconciliationDeferred():
+		if c.ClusterVersion >= release.VersionSettledKeys {
+			return control.BeginReconciliation{Cluster: site}
+		}
+	case cluster.Rebuilding && (!v.isCopied(site) || !v.rebuildTargets.areShipped(c, site)):
+	case cluster.Reconciling && !v.isReconciled(site):
+	default:
+		return control.FinishRebuild{Cluster: site, Incarnation: cluster.Incarnation}
+	}
+	return nil
 }
 
 // findDrainDates returns the dates of the undrained epochs of cluster up to through.

@@ -1,9 +1,10 @@
 package coordinator
 
 import (
-	"fmt"
+	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,7 +13,6 @@ import (
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/operator"
-	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -33,8 +33,19 @@ func (d *deployment) forceFailoverPast(change func()) []topology.NodeID {
 	d.stopNodes(stopped...)
 	d.startNodes(listNodes(b, testNodeCount)...)
 	d.replaceOperator()
-	require.Value(d.ForceFailover(d.t.Context(), b))
+	d.forceRestartedCluster(b)
 	return stopped
+}
+
+// forceRestartedCluster requires that a forced failover asks for the date of the control state, and accepts that.
+func (d *deployment) forceRestartedCluster(site topology.Site) *control.Configuration {
+	d.t.Helper()
+	_, err := d.ForceFailover(d.t.Context(), site, operator.ForkOptions{})
+	refusal, isRefusal := errors.AsType[*operator.StateNotAcceptedError](err)
+	if !isRefusal {
+		d.t.Fatalf("the forced failover of restarted nodes returned %v, expected a request to accept their state", err)
+	}
+	return require.Value(d.ForceFailover(d.t.Context(), site, operator.ForkOptions{AcceptedStateDate: &refusal.Date}))
 }
 
 // addSpareNode returns the Configuration in which the spare node of cluster a has its share of the replicas.
@@ -73,7 +84,7 @@ func TestClusterThatCouldNotMergeIsForcedFromItsOwnState(t *testing.T) {
 		d.startNodes(stopped...)
 		time.Sleep(5 * time.Second)
 		d.stopNodes(listNodes(b, 1)...)
-		expectClusterA(t, require.Value(d.ForceFailover(t.Context(), a)), grown)
+		expectClusterA(t, d.forceRestartedCluster(a), grown)
 	})
 }
 
@@ -131,9 +142,9 @@ func TestReplacedGroupStaysFencedWithoutVotersInTheForcedCluster(t *testing.T) {
 	})
 }
 
-// restoreBackupPastWitness replaces the witness by successor while b is stopped, forces b with a file that has addedNodes,
-// and starts the old witness, and cluster a on a backup from before the replacement.
-func (d *deployment) restoreBackupPastWitness(successor topology.NodeID, addedNodes ...topology.Node) {
+// replaceWitnessPastStandby replaces the witness by successor while b is stopped, and then runs only b. It returns
+// a function that starts the old witness, and cluster a on a backup from before the replacement.
+func (d *deployment) replaceWitnessPastStandby(successor topology.NodeID) (startBackups func()) {
 	nodes, oldWitness := listNodes(a, testNodeCount), topology.NewNodeID(witness, 0)
 	d.stopNodes(listNodes(b, testNodeCount)...)
 	d.waitUntil("b has no vote", func(c *control.Configuration) bool {
@@ -152,19 +163,21 @@ func (d *deployment) restoreBackupPastWitness(successor topology.NodeID, addedNo
 	time.Sleep(10 * time.Second) // Each shard logs the entry of a new term.
 	d.stopNodes(append(listNodes(a, testNodeCount), successor)...)
 	d.startNodes(listNodes(b, testNodeCount)...)
-	d.replaceOperator(addedNodes...)
-	require.Value(d.ForceFailover(d.t.Context(), b))
-
-	maps.Copy(d.disks, backups)
-	d.startNodes(append(listNodes(a, testNodeCount), oldWitness)...)
-	time.Sleep(10 * time.Second)
+	return func() {
+		maps.Copy(d.disks, backups)
+		d.startNodes(append(listNodes(a, testNodeCount), oldWitness)...)
+		time.Sleep(10 * time.Second)
+	}
 }
 
 // Only the configuration file names the witness that has the last watermarks.
 func TestBackupFromBeforeTheReplacementOfTheWitnessDoesNotDrain(t *testing.T) {
 	runTest(t, control.InitialOptions{DisableAutomaticFailover: true, RepairDelay: 5 * time.Second}, func(t *testing.T, d *deployment) {
 		successor := topology.NewNodeID(witness, 1)
-		d.restoreBackupPastWitness(successor, d.describeNodes(successor)...)
+		startBackups := d.replaceWitnessPastStandby(successor)
+		d.replaceOperator(d.describeNodes(successor)...)
+		d.forceRestartedCluster(b)
+		startBackups()
 		if c := require.Value(d.Refresh(t.Context())); isDrained(c) {
 			t.Fatalf("the epochs are %+v before %s has returned", c.Epochs, successor)
 		}
@@ -177,13 +190,19 @@ func TestBackupFromBeforeTheReplacementOfTheWitnessDoesNotDrain(t *testing.T) {
 	})
 }
 
-func TestBackupDoesNotDrainWithAFileFromBeforeTheReplacementOfTheWitness(t *testing.T) {
+// No node and no file names the new witness, so only the operator can tell that the printed state is out of date.
+func TestForcedFailoverWithAFileFromBeforeTheReplacementOfTheWitnessShowsTheOldState(t *testing.T) {
 	runTest(t, control.InitialOptions{DisableAutomaticFailover: true, RepairDelay: 5 * time.Second}, func(t *testing.T, d *deployment) {
-		d.restoreBackupPastWitness(topology.NewNodeID(witness, 1))
-		var violation error
-		if c := require.Value(d.Refresh(t.Context())); isDrained(c) {
-			violation = fmt.Errorf("the epochs are %+v although cluster a has lost entries", c.Epochs)
+		stoppedAt := time.Now()
+		d.replaceWitnessPastStandby(topology.NewNodeID(witness, 1))
+		d.replaceOperator()
+		_, err := d.ForceFailover(t.Context(), b, operator.ForkOptions{})
+		refusal, isRefusal := errors.AsType[*operator.StateNotAcceptedError](err)
+		if !isRefusal || refusal.Date.After(stoppedAt) || !strings.Contains(err.Error(), "witness0]") {
+			t.Errorf("the forced failover returned %v, expected a refusal with the old witness and a date before %v", err, stoppedAt)
 		}
-		knownbug.ExpectFailure(t, "fix6-02-old-file", violation)
+		if generation := d.getNode(b, 0).GetConfiguration().GetGeneration(); generation != 0 {
+			t.Errorf("the generation is %d after the refusal, expected 0", generation)
+		}
 	})
 }

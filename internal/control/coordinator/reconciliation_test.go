@@ -1,0 +1,32 @@
+package coordinator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/release"
+	"github.com/epochstore/epochstore/internal/testutil/require"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+func TestStandbyOfAnOldClusterVersionIsReconciledAfterTheUpgrade(t *testing.T) {
+	options := control.InitialOptions{ShardCount: 1, RootKey: control.GenerateAccessKey()}
+	for _, id := range append(append(listNodes(a, 3), listNodes(b, 3)...), listNodes(witness, 1)...) {
+		options.Nodes = append(options.Nodes, topology.Node{ID: id, PeerAddress: id.String(), FailureDomain: id.String()})
+	}
+	c := require.Value(control.NewInitialConfiguration(options))
+	c.ClusterVersion, c.HasServed = release.MinClusterVersion, true
+	c = require.Value(c.ForceFailover(b, c.ListNodes(b)))
+	c.RequestStandbyReconciliation()
+	c = require.Value(c.Apply(control.ActivateEpoch{Epoch: c.Pending.Epoch}, time.Now()))
+	planCommand := func() control.Command { return (&view{observation: observation{configuration: c}}).planCompleteCopy(a) }
+	if command := planCommand(); command != nil || c.CheckReconciled(a) == nil || c.Clusters[a].ForcedIncarnation != 0 {
+		t.Fatalf("at cluster version %d the plan is %+v and cluster a is %+v, expected no copy and no promotion", c.ClusterVersion, command, c.Clusters[a])
+	}
+	c.ClusterVersion = release.VersionSettledKeys
+	c = require.Value(c.Apply(planCommand(), time.Now()))
+	if command := planCommand(); command != nil || c.CheckReconciled(a) == nil || c.Clusters[a].ForcedIncarnation < uint32(c.Epoch) {
+		t.Errorf("after the upgrade the plan is %+v and cluster a is %+v, expected an unfinished copy to a new incarnation", command, c.Clusters[a])
+	}
+}

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -17,9 +18,6 @@ const (
 	forcedEpochGap    = 1000
 	forcedRevisionGap = 1 << 32
 )
-
-// maxClockSkew is the largest difference between two wall clocks that docs/guarantees.md assumes.
-const maxClockSkew = 30 * time.Second
 
 // ForceFailover returns the first Configuration of a new control group on the
 // available nodes of cluster, with an epoch of that cluster pending.
@@ -105,8 +103,12 @@ func (c *Configuration) FindLostBuckets(next *Configuration) RecoverBuckets {
 	}
 	fork := next.Forks[len(c.Forks)]
 	for row := range c.iterateChanges(rowPosition{}) {
+		if row.Bucket == nil {
+			continue
+		}
+		restricted := c.restrictUnorderedSettings(row.Bucket, next)
 		// The rows of format 1 have no Revision, but a bucket's ID is the revision of its creation.
-		if bucket := row.Bucket; bucket != nil && max(row.Revision, uint64(bucket.ID)) > fork {
+		if bucket := cmp.Or(restricted, row.Bucket); restricted != nil || max(row.Revision, uint64(bucket.ID)) > fork {
 			lost.Buckets, lost.Owners[bucket.Owner] = append(lost.Buckets, bucket), c.GetUser(bucket.Owner)
 		}
 	}
@@ -118,26 +120,18 @@ func (c *Configuration) FindLostBuckets(next *Configuration) RecoverBuckets {
 	return lost
 }
 
-// hasRevoked reports whether c has had the access key in a row of next, which is of a later generation, and no longer has it.
-// Below release.VersionKeyUnits a row does not keep the revision of its creation, and c may have lost its tombstone.
+// hasRevoked reports whether c may have had the access key in a row of next, which is of a later generation, and no longer has it.
 func (c *Configuration) hasRevoked(row *catalogRow, next *Configuration) bool {
+	return !c.hasValueOf(row) && (c.hasRecordedRevocation(row) || c.orderFirstFormatKey(row, next) != keyAfterFork)
+}
+
+// hasRecordedRevocation reports whether a tombstone or a revision shows that c has revoked the access key in a row of a later generation.
+// Below release.VersionKeyUnits a row does not keep the revision of its creation, and c may have lost its tombstone.
+func (c *Configuration) hasRecordedRevocation(row *catalogRow) bool {
 	if own, found := c.rows[kindAccessKey].Get(row.Name); found {
 		return own.isTombstone()
 	}
-	if row.Revision != 0 && c.hasDeleted(row) {
-		return true
-	}
-	// Only its date shows that a key of format 1 precedes the fork, also after the new group has encrypted it.
-	generation := len(c.Forks)
-	if !c.hasFirstFormatRows() || !slices.Equal(c.Forks, next.Forks[:generation]) || c.CatalogRevision <= next.Forks[generation] {
-		return false
-	}
-	for _, record := range next.Epochs {
-		if record.Epoch > c.Epoch && record.Reason != ReasonSkipped {
-			return row.AccessKey.CreatedAt.Add(maxClockSkew).Before(record.ActivatedAt)
-		}
-	}
-	return true // The forced epoch is still pending.
+	return row.Revision != 0 && c.hasDeleted(row)
 }
 
 // PlanCommands returns the commands that apply r to next, with public access blocked for each bucket that loses its name.

@@ -2,13 +2,12 @@ package control
 
 import (
 	"encoding/json"
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/release"
-	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 )
 
@@ -42,7 +41,7 @@ func TestForcedFailoverRecoversTheChangesOfTheFirstRelease(t *testing.T) {
 	forcedAt := time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)
 	for _, isForcedAfterUpgrade := range []bool{false, true} {
 		replaced := newTestState(t)
-		revoked, kept, later := GenerateAccessKey(), GenerateAccessKey(), GenerateAccessKey()
+		revoked, kept, early, later := GenerateAccessKey(), GenerateAccessKey(), GenerateAccessKey(), GenerateAccessKey()
 		replaced.applyCommands(CreateUser{Name: "ann", Key: revoked}, AddAccessKey{UserName: "ann", Key: kept})
 		replaced.createBucket("shared")
 		if replaced.ClusterVersion = release.MinClusterVersion; isForcedAfterUpgrade {
@@ -51,7 +50,8 @@ func TestForcedFailoverRecoversTheChangesOfTheFirstRelease(t *testing.T) {
 		s := &testState{require.Value(replaced.ForceFailover(b, replaced.ListNodes(b))), t}
 		s.Configuration = require.Value(s.Apply(ActivateEpoch{Epoch: s.Pending.Epoch}, forcedAt))
 		// The clock of this key's creator is behind.
-		s.Configuration = require.Value(s.Apply(AddAccessKey{UserName: "ann", Key: later}, forcedAt.Add(-29*time.Second)))
+		s.Configuration = require.Value(s.Apply(AddAccessKey{UserName: "ann", Key: early}, forcedAt.Add(-29*time.Second)))
+		s.Configuration = require.Value(s.Apply(AddAccessKey{UserName: "ann", Key: later}, forcedAt.Add(31*time.Second)))
 		if !isForcedAfterUpgrade {
 			s.reloadFromFirstFormat()
 		}
@@ -66,7 +66,8 @@ func TestForcedFailoverRecoversTheChangesOfTheFirstRelease(t *testing.T) {
 		if recovered := s.GetBucket("lost"); recovered == nil || recovered.ID != lost.ID || s.CountBuckets() != 2 {
 			t.Errorf("isForcedAfterUpgrade=%t: the buckets are %v, expected shared and lost", isForcedAfterUpgrade, slices.Collect(s.IterateBuckets()))
 		}
-		for id, isExpected := range map[string]bool{revoked.ID: false, kept.ID: true, later.ID: true, "key": true} {
+		// In format 1, the early key cannot be told from one that the replaced group has revoked.
+		for id, isExpected := range map[string]bool{revoked.ID: false, kept.ID: true, early.ID: isForcedAfterUpgrade, later.ID: true, "key": true} {
 			if isValid := s.GetAccessKey(id) != nil; isValid != isExpected {
 				t.Errorf("isForcedAfterUpgrade=%t: the validity of key %s is %t, expected %t", isForcedAfterUpgrade, id, isValid, isExpected)
 			}
@@ -84,12 +85,55 @@ func TestForcedFailoverRecoversTheRevocationOfARecentKeyOfTheFirstRelease(t *tes
 	s.ClusterVersion = release.MinClusterVersion
 	replaced.applyCommands(RevokeAccessKey{revoked.ID})
 	replaced.reloadFromFirstFormat()
-	s.recoverChanges(replaced.Configuration)
-	var violation error
-	if s.GetAccessKey(revoked.ID) != nil {
-		violation = errors.New("a key that was created 20 s before the forced failover is valid despite its revocation")
+	if keyIDs, _ := replaced.ListUnorderedPermissions(s.Configuration); !slices.Equal(keyIDs, []string{revoked.ID}) {
+		t.Errorf("the reported keys are %v, expected %s", keyIDs, revoked.ID)
 	}
-	knownbug.ExpectFailure(t, "admin2-01-recent-key", violation)
+	s.recoverChanges(replaced.Configuration)
+	if s.GetAccessKey(revoked.ID) != nil {
+		t.Error("a key that was created 20 s before the forced failover is valid despite its revocation")
+	}
+}
+
+func TestForcedFailoverIntersectsTheUnorderedBucketPermissionsOfTheFirstRelease(t *testing.T) {
+	const read, write = object.PermissionRead, object.PermissionWrite
+	ann, bob, eve := object.Grant{Grantee: "ann", Permission: read}, object.Grant{Grantee: "bob", Permission: write}, object.Grant{Grantee: "eve", Permission: read}
+	public := object.Grant{Grantee: object.AllUsers, Permission: read}
+	keptRule, removedRule := CORSRule{AllowedOrigins: []string{"https://kept"}}, CORSRule{AllowedOrigins: []string{"*"}}
+	for _, isLaggingNodeFirst := range []bool{false, true} {
+		replaced := newTestState(t)
+		replaced.ClusterVersion = release.VersionInitial
+		photos, untouched, later := replaced.createBucket("photos").GetReference(), replaced.createBucket("untouched").GetReference(), replaced.createBucket("later").GetReference()
+		replaced.applyCommands(SetBucketGrants{photos, object.Grants{ann, bob, eve, public}}, SetBucketCORS{photos, []CORSRule{removedRule, keptRule}},
+			SetBucketGrants{untouched, object.Grants{public}})
+		s := replaced.forkGroup(b)
+		s.applyCommands(SetBucketGrants{photos, object.Grants{ann, bob, public}})
+		s.reloadFromFirstFormat()
+		s.ClusterVersion = release.MinClusterVersion
+		s.applyCommands(SetBucketGrants{later, object.Grants{public}})
+
+		replaced.applyCommands(SetBucketGrants{photos, object.Grants{ann, bob, eve}})
+		lagging := *replaced
+		replaced.applyCommands(SetBucketGrants{photos, object.Grants{ann, eve}}, SetBucketCORS{photos, []CORSRule{keptRule}})
+		lagging.reloadFromFirstFormat()
+		replaced.reloadFromFirstFormat()
+		if _, names := replaced.ListUnorderedPermissions(s.Configuration); !slices.Equal(names, []string{"photos"}) {
+			t.Errorf("the reported buckets are %v, expected photos", names)
+		}
+		if isLaggingNodeFirst {
+			s.recoverChanges(lagging.Configuration)
+		}
+		s.recoverChanges(replaced.Configuration)
+		s.recoverChanges(lagging.Configuration)
+
+		for name, expected := range map[string][]object.Grant{"photos": {ann}, "untouched": {public}, "later": {public}} {
+			if grants := s.GetBucket(name).Grants; !slices.Equal(grants, expected) {
+				t.Errorf("isLaggingNodeFirst=%t: bucket %s has the grants %v, expected %v", isLaggingNodeFirst, name, grants, expected)
+			}
+		}
+		if rules := s.GetBucket("photos").CORS; len(rules) != 1 || !isSameCORSRule(rules[0], keptRule) {
+			t.Errorf("isLaggingNodeFirst=%t: the CORS rules are %v, expected %v", isLaggingNodeFirst, rules, keptRule)
+		}
+	}
 }
 
 func TestRevocationWithoutTombstoneIsRecoveredAtClusterVersion2(t *testing.T) {

@@ -161,6 +161,10 @@ func (c *Client) mergeState(ctx context.Context, remote *Remote, replaced *contr
 	if err != nil {
 		return nil, err
 	}
+	if keyIDs, bucketNames := replaced.ListUnorderedPermissions(latest); len(keyIDs)+len(bucketNames) > 0 {
+		c.options.Logger.Warn("restricting permissions of release 1.0.0 that the two control groups have in different states; grant them again if they are needed",
+			"revoked_access_keys", keyIDs, "buckets_with_intersected_acl_or_cors", bucketNames)
+	}
 	submitter := NewRemote(c.transport, latest, c.now) // Unlike remote, it follows the catalog.
 	submitter.onPeers = remote.onPeers
 	for isComplete := false; !isComplete; {

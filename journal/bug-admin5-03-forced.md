@@ -1,16 +1,19 @@
 # admin5-03-forced: a forced failover trusts the watermarks of voters on backups
 
 - Class: LOSS
-- State: open
+- State: fixed
 - Found by: the fix of admin5-03-backup
-- Test: `TestOldStandbyIsReconciledAfterAForcedFailoverWithOldWatermarks` (internal/tools/simulation)
-- Cost: none
-- Known issue: If no control voter has kept its current disk, and `failover --force` finds the witness or a voter of the survivor on a backup, the other cluster can return on backups and count as complete. Once promoted, it serves old data or 404, and a later restore from it can delete those objects. Below cluster version 3 or during its rebuild, a standby's old or empty disks go unnoticed too once every voter has lost its disk. Rebuild that cluster.
+- Test: `TestOldStandbyIsReconciledAfterAForcedFailoverWithOldWatermarks`, `TestRebuildRestartsAfterAForcedFailoverWithOldWatermarks` (test/simulation), `TestStandbyOfAnOldClusterVersionIsReconciledAfterTheUpgrade` (internal/control/coordinator)
+- Cost: after a power loss and a forced failover, the other cluster cannot be promoted until a complete copy ends
 
-This is the remainder of [admin5-03-backup](bug-admin5-03-backup.md). The simulation shows the first case. The other two follow from the code and were not run.
-By the code, `control recover` also trusts voters on backups that [have already served](bug-admin5-01-unseen.md) as a group.
+This was the remainder of [admin5-03-backup](bug-admin5-03-backup.md). A cluster returned on backups, counted as complete, and answered 404 once promoted.
 
-**Cause.** A forced failover requests a complete copy to the other cluster only if it finds no watermark. Those of a voter on a backup are as old as that cluster's disks, and expose nothing.
+**Cause.** A forced failover requested a complete copy to the other cluster only if it found no watermark. Those of a voter on a backup are as old as that cluster's disks, and expose nothing.
+No copy was requested during a rebuild or below cluster version 3.
 
-**Attempt.** `control recover` distrusts every restarted voter, and the same rule would cover the first case. It was not applied to `failover --force`, because it would also hold back the other cluster
-after an ordinary power loss at the survivor's site, although that cluster returns with current watermarks of its own.
+**Fix.** Watermarks count only if one of their sources, the witness included, has reached a control group since its start. Otherwise the other cluster is reconciled, as after `control recover`.
+During a rebuild the new incarnation restarts the copy, and the rebuild ends only with the reconciliation. Without that, the rebuilt cluster answered 404 in the second test.
+At a cluster version without the copy, the cluster is marked `Reconciling` with no incarnation. `status` calls it unverified, it is not promoted, and the copy starts at version 4.
+That case has only a unit test. A control leader of an earlier release clears the mark.
+
+Voters on backups that [have already served](bug-admin5-01-unseen.md) as a group count as running.

@@ -1,17 +1,16 @@
 # fencing-13: two primaries after a forced failover, and an earlier upload undoes a later delete
 
 - Class: WRONG
-- State: open
+- State: outside the fault model
 - Found by: an independent test of fencing
-- Test: `TestDeleteOnAnUnfencedOldPrimaryIsNotUndone`, `TestDeleteAfterTheSecondOfTwoForcedFailoversIsNotUndone` (internal/tools/simulation)
-- Cost: none
-- Known issue: After `failover --force`, an earlier write on one cluster can supersede a later write or delete on the other. It takes either an old primary that holds the control votes and is restarted while cut off, or forcing both clusters in turn before they have met.
+- Test: `TestDeleteOnAnUnfencedOldPrimaryIsNotUndone`, `TestDeleteAfterTheSecondOfTwoForcedFailoversIsNotUndone`, `TestUnorderedForcedFailoversAreReportedWithTheSupersededWrites` (test/simulation)
+- Cost: one command if the primary and the witness both restart while the standby is down, or if a forced cluster restarts alone
+- Known issue: If both clusters are forced in turn before they have met, and the second command lacks `--after-generation`, an earlier write on one can supersede a later write or delete on the other. `status` then reports `BothClustersForced`, and the drain report lists those changes. The same order can result, without that report, if the old primary holds the control votes and restarts while cut off from the forced cluster's nodes, beside a witness that has kept running or a node of that cluster which missed the command.
 
-**Fixed parts.** A node that has once seen the new group never resumes the old one ([fencing-02](bug-fencing-02.md)). A restarted control group needs four of five voters, so while the forced cluster
-holds its two votes the old primary stays fenced: the default case now gets 503 for its delete, and ends there.
+**The old primary restarts behind a cut, with the votes: fixed if the witness was stopped too.** What it observes is the same as in a power failure during a long outage of the standby.
+It used to serve in both, and now serves in neither: a restarted control voter leads only after a node of each cluster, or one that has kept running, has answered. The delete gets 503 and has no effect.
 
-**The old primary restarts behind a cut, with the votes.** What it observes is the same as in a power failure during a long outage of the standby, after which it must serve. No protocol can tell the two apart.
-Only the operator's promise in `--confirm-stopped` excludes it.
+**Both clusters are forced: impossible, and reported.** Neither exchanges a message with the other or with the witness, so each has the same state in both orders of the two commands, and any rule picks the wrong winner in one of them.
+Only wall clocks could order the two, and the order of writes does not rely on them. The operator can be that message: the first command prints its generation, and `--after-generation` places the second above it.
 
-**Both clusters are forced.** Neither exchanges a message with the other or with the witness, so each has the same state in both orders of the two commands, and any rule picks the wrong winner in one of them.
-Only wall clocks could order the two, and the order of writes does not rely on them.
+See [operator-steps](operator-steps.md).

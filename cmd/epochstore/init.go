@@ -43,7 +43,7 @@ Each cluster needs three failure domains; by default each host is its own.`,
 			for _, node := range file.Nodes {
 				fmt.Fprintf(command.OutOrStdout(), "%-9s %s in %s\n", node.Name, node.PeerAddress, node.FailureDomain)
 			}
-			command.Printf("Wrote the deployment to %s.\ndocs/deployment.md lists the files that each host needs.\n", directory)
+			command.Printf("Wrote the deployment to %s.\ndocs/deployment.md lists the files that each host needs. Once the nodes run, start it with:\n  epochstore bootstrap --config %s\n", directory, file.Path)
 			return nil
 		},
 	}

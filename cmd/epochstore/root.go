@@ -23,7 +23,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newDemoCommand(), newDevCommand())
 
 	// Deployment.
-	root.AddCommand(newInitCommand(), newGenerateCommand(), newCertificatesCommand(), newServerCommand(), newWitnessCommand())
+	root.AddCommand(newInitCommand(), newGenerateCommand(), newCertificatesCommand(), newServerCommand(), newWitnessCommand(), newBootstrapCommand())
 
 	// Operation.
 	root.AddCommand(newFailoverCommand(), newSwitchoverCommand(), newRebuildCommand(), newShardCommand(), newControlCommand())

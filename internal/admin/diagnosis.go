@@ -92,7 +92,7 @@ func (d *diagnoser) checkControlGroup() {
 	for _, node := range status.Nodes {
 		isRolledBack = isRolledBack || node.IsControlRolledBack
 	}
-	switch {
+	switch awaitedStep := d.describeAwaitedStep(); {
 	case status.IsViewOutdated:
 		var consoles []string
 		var observerSite topology.Site
@@ -105,6 +105,8 @@ func (d *diagnoser) checkControlGroup() {
 		}
 		d.addProblem(problem.ViewOutdated, observerSite, "The nodes that answer have not reached the control group %s, so a later epoch than %d may be active. Other consoles: %s.",
 			lastContact, status.Epoch, strings.Join(consoles, ", "))
+	case !isRecentContact(status.ViewAgeSeconds) && awaitedStep != "":
+		d.addProblem(problem.ControlUnavailable, 0, "%s", awaitedStep)
 	case !isRecentContact(status.ViewAgeSeconds) && isRolledBack:
 		d.addProblem(problem.ControlUnavailable, 0, "The control voters run on old disks, and other nodes have a newer control state. The group grants no lease until it is recovered.")
 	case !isRecentContact(status.ViewAgeSeconds):

@@ -40,6 +40,10 @@ type NodeUsage struct {
 	IsControlLeader    bool   `json:"is_control_leader"`
 	// IsControlRolledBack means that the node, as the control leader, lacked a revision that another has adopted.
 	IsControlRolledBack bool `json:"is_control_rolled_back,omitempty"`
+	// IsAwaitingBootstrap means that every initial node is empty, and the node has no permission to start a new deployment.
+	IsAwaitingBootstrap bool `json:"is_awaiting_bootstrap,omitempty"`
+	// AwaitedClusters must answer before the node, a restarted control voter, serves as the leader.
+	AwaitedClusters []topology.Site `json:"awaited_clusters,omitempty"`
 	// ViewAgeSeconds is the time since the node last reached the control group.
 	ViewAgeSeconds  *float64 `json:"view_age_seconds"`
 	IsRefusingReads bool     `json:"is_refusing_reads"`
@@ -72,6 +76,8 @@ func (s *Server) GetUsage() NodeUsage {
 		Release:             release.GetName(),
 		History:             summarizeHistory(s.options.Control.GetConfiguration()),
 		IsControlRolledBack: s.options.Control.IsGroupRolledBack(),
+		IsAwaitingBootstrap: s.options.Control.IsAwaitingBootstrap(),
+		AwaitedClusters:     s.options.Control.ListAwaitedClusters(),
 		RefusedPeers:        s.options.Transport.ListRefusedPeers(),
 		IsDiskFull:          space.GetShortage() != segmentlog.ShortageNone,
 		RefusedWrites:       describeShortage(space.GetShortage()),

@@ -34,6 +34,8 @@ type Control interface {
 	GetRole() controlrpc.RoleStatus
 	IsRefusingReads() bool
 	IsGroupRolledBack() bool
+	IsAwaitingBootstrap() bool
+	ListAwaitedClusters() []topology.Site
 }
 
 // Replication is the part of replication.Service that a Server uses.

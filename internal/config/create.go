@@ -14,6 +14,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/epochstore/epochstore/internal/network/pki"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -43,7 +45,7 @@ type CreateOptions struct {
 	AccessLogDirectory  string
 }
 
-// Create writes the configuration, credentials and certificates of a new deployment.
+// Create writes the configuration, credentials, certificates and bootstrap token of a new deployment.
 // It refuses to replace an existing one.
 func Create(options CreateOptions) (*File, error) {
 	path, err := filepath.Abs(filepath.Join(options.Directory, FileName))
@@ -83,7 +85,14 @@ func Create(options CreateOptions) (*File, error) {
 	if err := file.createCertificates(); err != nil {
 		return nil, err
 	}
-	return file, file.CreateSecretsKey()
+	if err := file.CreateSecretsKey(); err != nil {
+		return nil, err
+	}
+	token := file.GetBootstrapToken(vfs.Default)
+	if err := token.Write(); err != nil {
+		return nil, err
+	}
+	return file, os.Chmod(token.Path, 0o600)
 }
 
 func chooseShardCount(nodes []Node) int {

@@ -38,16 +38,17 @@ func (n *Node) openRaftHost() error {
 		configuredNodes = append(configuredNodes, node.GetTopology())
 	}
 	n.control, err = controlrpc.OpenClient(controlrpc.ClientOptions{
-		Transport:        n.transport,
-		FS:               options.FS,
-		ShouldRetryWrite: n.shouldRetryWrite,
-		Directory:        n.directory,
-		Initial:          initial,
-		ConfiguredNodes:  configuredNodes,
-		SecretsKey:       options.SecretsKey,
-		Now:              options.Now,
-		Logger:           options.Logger,
-		OnFatal:          options.OnFatal,
+		Transport:             n.transport,
+		FS:                    options.FS,
+		ShouldRetryWrite:      n.shouldRetryWrite,
+		Directory:             n.directory,
+		Initial:               initial,
+		ConfiguredNodes:       configuredNodes,
+		ConsumeBootstrapToken: options.Config.GetBootstrapToken(options.FS).Consume,
+		SecretsKey:            options.SecretsKey,
+		Now:                   options.Now,
+		Logger:                options.Logger,
+		OnFatal:               options.OnFatal,
 	})
 	if err != nil {
 		return err

@@ -86,6 +86,7 @@ func (n *installation) startNodes() {
 	for _, node := range n.file.Nodes {
 		n.processes[node.Name] = n.startLine(formatStartLine(node.Name), "node started")
 	}
+	n.runLine(`cd "$D"; epochstore bootstrap --config operator/epochstore.toml`)
 }
 
 // waitUntilHealthy returns when the named health check passes at endpoint.

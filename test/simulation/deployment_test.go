@@ -164,6 +164,7 @@ func startDeployment(t *testing.T, shape layout) *deployment {
 			t.Logf("the nodes' last errors:\n%s", d.formatLastErrors())
 		}
 	})
+	require.NoError(t, d.config.GetBootstrapToken(d.machines[0].disk).Write())
 	for _, m := range d.machines {
 		m.start()
 	}

@@ -12,7 +12,6 @@ import (
 	"github.com/epochstore/epochstore/internal/admin/problem"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/operator"
-	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/tools/s3client"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -61,10 +60,10 @@ func TestDeleteOnAnUnfencedOldPrimaryIsNotUndone(t *testing.T) {
 		f.requireStatus(topology.ClusterB, s3client.Request{Method: http.MethodPut, Key: "key"}, http.StatusOK, "a PUT")
 		startSites()
 		time.Sleep(pastLease)
-		f.requireStatus(topology.ClusterA, s3client.Request{Method: http.MethodDelete, Key: "key"}, http.StatusNoContent, "a DELETE")
+		f.requireStatus(topology.ClusterA, s3client.Request{Method: http.MethodDelete, Key: "key"}, http.StatusServiceUnavailable, "a DELETE")
 		heal()
 		time.Sleep(pastLease)
-		knownbug.ExpectFailure(f.t, "fencing-13", f.checkStatusAfterDrain("key", http.StatusNotFound))
+		require.NoError(f.t, f.checkStatusAfterDrain("key", http.StatusOK))
 	})
 }
 

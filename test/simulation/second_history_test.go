@@ -21,7 +21,6 @@ import (
 	"github.com/epochstore/epochstore/internal/admin/problem"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/operator"
-	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/tools/s3client"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -43,13 +42,14 @@ func (f bucketFixture) startEmptyVotersFirst() []*machine {
 	return wiped
 }
 
-// startSecondHistory is startEmptyVotersFirst, after which b1 and b2 run briefly without their disks.
+// startSecondHistory is startEmptyVotersFirst, after which b1 and b2 run briefly without their disks, and the operator bootstraps by mistake.
 func (f bucketFixture) startSecondHistory() []*machine {
 	wiped, intactDisks := f.startEmptyVotersFirst(), map[*machine]*vfs.MemFS{}
 	for _, m := range f.listMachines(topology.ClusterB)[1:] {
 		intactDisks[m], m.disk = m.disk, vfs.NewCrashableMem()
 		m.start()
 	}
+	require.NoError(f.t, f.bootstrapWithFile(f.config.GetNodes()))
 	time.Sleep(2 * pastLease)
 	for m, disk := range intactDisks {
 		m.stop(0)
@@ -205,6 +205,10 @@ func TestEmptyInitialNodesServeNoEmptyStoreWhileAddedNodesAreDown(t *testing.T) 
 			m.start()
 		}
 		time.Sleep(2 * pastLease)
-		knownbug.ExpectFailure(t, "ops-07-all-empty", f.checkNoEmptyStore())
+		f.requireNoEmptyStore()
+		if err := f.bootstrapWithFile(f.config.GetNodes()); !errors.Is(err, operator.ErrNotNew) || !strings.Contains(err.Error(), "b3 b4 b5") {
+			t.Errorf("the bootstrap returned %v, expected %v with the added nodes", err, operator.ErrNotNew)
+		}
+		f.requireNoEmptyStore()
 	})
 }

@@ -45,6 +45,8 @@ type ClientOptions struct {
 	ShouldRetryWrite func(waited time.Duration) bool
 	// ConfiguredNodes are all nodes of the configuration file, including those that Initial lacks.
 	ConfiguredNodes []topology.Node
+	// ConsumeBootstrapToken reports whether it has durably deleted a token that permits one first start.
+	ConsumeBootstrapToken func() (bool, error)
 }
 
 // Client follows the Configuration and holds the lease of one node.
@@ -75,8 +77,11 @@ type Client struct {
 
 	rolledBackGroup atomic.Pointer[multiraft.Group] // Set while the latest Server.checkRollback has found a rollback.
 
-	hasEarlierState atomic.Bool
-	onFirstStart    func(*control.Configuration)
+	hasEarlierState       atomic.Bool
+	onFirstStart          func(*control.Configuration)
+	onBootstrapPermission chan struct{}
+	isAwaitingBootstrap   atomic.Bool
+	restartCheck          restartCheck
 
 	successor           atomic.Pointer[control.Configuration] // Without its Catalog. It is written under adoptLock.
 	isSuccessorUnsaved  bool                                  // Guarded by adoptLock.
@@ -111,6 +116,7 @@ func OpenClient(options ClientOptions) (*Client, error) {
 		stop:        func() {},
 		voterMarks:  receivedVoterMarks{marks: multiraft.VoterMarks{}},
 	}
+	c.onBootstrapPermission = make(chan struct{}, 1)
 	c.files = control.NewConfigurationStore(retryfs.FS{FS: options.FS, ShouldRetry: c.shouldRetryWrite}, options.Directory)
 	known, err := c.files.LoadConfiguration()
 	var minRevision uint64
@@ -166,11 +172,15 @@ func (c *Client) Start(replicas LocalReplicas) {
 	transport.HandleJSON(c.transport, methodReadClock, transport.AccessNodes, c.handleReadClock)
 	transport.HandleJSON(c.transport, methodGetForkState, transport.AccessOperator, c.handleGetForkState)
 	transport.HandleJSON(c.transport, methodExchangeVoterMarks, transport.AccessNodes, c.handleExchangeVoterMarks)
+	transport.HandleJSON(c.transport, methodPermitBootstrap, transport.AccessAll, c.handlePermitBootstrap)
+	transport.HandleJSON(c.transport, methodGetRestartEvidence, transport.AccessNodes, c.handleGetRestartEvidence)
 	ctx, stop := context.WithCancel(context.Background())
 	c.stop = stop
 	c.goroutines.Go(func() { c.adoptApplied(ctx) })
 	c.goroutines.Go(func() { c.fetchFirstConfiguration(ctx) })
 	c.goroutines.Go(func() { c.confirmFirstStart(ctx) })
+	c.goroutines.Go(func() { c.discardBootstrapToken(ctx) })
+	c.goroutines.Go(func() { c.runRestartCheck(ctx) })
 	c.goroutines.Go(func() { c.renewLeases(ctx) })
 	c.goroutines.Go(func() { c.recoverLostBuckets(ctx) })
 	c.goroutines.Go(func() { c.joinSuccessors(ctx) })
@@ -262,7 +272,11 @@ func (c *Client) handleExchange(ctx context.Context, from topology.NodeID, reque
 	if c.GetConfiguration().IsRetired(from) {
 		request.Configuration = nil
 	}
-	if err := c.adoptFrom(ctx, request.CatalogSource, request.Configuration); err != nil {
+	err := c.adoptFrom(ctx, request.CatalogSource, request.Configuration)
+	if from == transport.Operator {
+		c.recordOperatorOffer(request.Configuration)
+	}
+	if err != nil {
 		return exchangeMessage{}, err
 	}
 	configuration := c.GetConfiguration()

@@ -12,7 +12,7 @@ import (
 )
 
 // Nodes that have lost their disks look like those of a new deployment. So a node creates the replicas
-// of the initial Configuration only after each of its members has answered that it has no earlier state.
+// of the initial Configuration only after each of its members has answered that it has no earlier state, and with a permission.
 
 // firstStartLogInterval is the time between two log records about the nodes that delay the first start.
 const firstStartLogInterval = 10 * time.Second
@@ -36,12 +36,16 @@ func (c *Client) isInitial(known *control.Configuration) bool {
 	return max(known.Revision, c.minRevision) <= control.InitialRevision
 }
 
-// confirmFirstStart calls onFirstStart once every initial member has answered as an empty node, unless a later Configuration arrives first.
+// confirmFirstStart calls onFirstStart once every initial member has answered as an empty node and the start is permitted, unless a later Configuration arrives first.
 func (c *Client) confirmFirstStart(ctx context.Context) {
 	unconfirmed, loggedAt := c.options.Initial.ListMemberIDs(), time.Now()
 	for c.options.Initial.IsMember(c.self) && c.isInitial(c.GetConfiguration()) {
-		empty, used := c.findEmptyNodes(ctx, unconfirmed)
+		empty, used := c.FindEmptyNodes(ctx, unconfirmed)
 		if unconfirmed = control.SubtractNodes(unconfirmed, empty); len(unconfirmed) == 0 {
+			if !c.waitForBootstrapPermission(ctx) {
+				return
+			}
+			c.restartCheck.isPassed.Store(true) // Every member has answered.
 			unlock := c.lockAdoption()
 			if known := c.GetConfiguration(); c.isInitial(known) {
 				c.onFirstStart(known)
@@ -63,13 +67,13 @@ func (c *Client) confirmFirstStart(ctx context.Context) {
 	}
 }
 
-// findEmptyNodes divides those of nodes that answer by whether they have state of an existing deployment. It adopts the newest Configuration.
-func (c *Client) findEmptyNodes(ctx context.Context, nodes []topology.NodeID) (empty, used []topology.NodeID) {
+// FindEmptyNodes divides those of nodes that answer by whether they have state of an existing deployment. It adopts the newest Configuration.
+func (r *Remote) FindEmptyNodes(ctx context.Context, nodes []topology.NodeID) (empty, used []topology.NodeID) {
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
 	var mutex sync.Mutex
 	answered := CallNodes(nodes, func(node topology.NodeID) error {
-		response, err := c.callExchange(ctx, node, nil)
+		response, err := r.callExchange(ctx, node, nil)
 		if response.Revision > control.InitialRevision || response.HasEarlierState {
 			mutex.Lock()
 			defer mutex.Unlock()

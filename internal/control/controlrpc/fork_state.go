@@ -40,7 +40,7 @@ func (r *Remote) AdoptFork(source topology.NodeID, configuration *control.Config
 
 func (c *Client) handleGetForkState(context.Context, topology.NodeID, struct{}) (ForkState, error) {
 	known := c.GetConfiguration()
-	state := ForkState{Configuration: known, Generation: cmp.Or(c.successor.Load(), known).GetGeneration(), Watermarks: c.getStoredWatermarks()}
+	state := ForkState{Configuration: known, Generation: c.getLatestGeneration(), Watermarks: c.getStoredWatermarks()}
 	state.Backlogs = control.GetBacklogs(c.replicas.GetGroup(known.GetControlGroup()))
 	state.LacksSpace = c.lacksSpaceForFork(known)
 	return state, nil

@@ -14,7 +14,7 @@ import (
 func (s *Server) getSeededGroup(ctx context.Context) (*multiraft.Group, error) {
 	known := s.client.GetConfiguration()
 	group := s.host.GetGroup(known.GetControlGroup())
-	if group == nil || !group.GetStatus().IsLeader || s.client.isSuperseded() {
+	if group == nil || !group.GetStatus().IsLeader || s.client.isSuperseded() || s.client.IsBlockedByRestart() {
 		return nil, control.ErrNotLeader
 	}
 	if current := control.GetState(group).Configuration; current != nil && current.ClusterVersion >= release.MinClusterVersion {

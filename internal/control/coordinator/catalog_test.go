@@ -10,7 +10,6 @@ import (
 
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
-	"github.com/epochstore/epochstore/internal/operator"
 	"github.com/epochstore/epochstore/internal/storage/atomicfile"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -129,7 +128,7 @@ func TestForcedFailoverKeepsALargeCatalog(t *testing.T) {
 		}
 		d.stopNodes(slices.Concat(listNodes(a, testNodeCount), listNodes(witness, 1))...)
 		d.startNodes(lagging...)
-		_, err := d.ForceFailover(t.Context(), b, operator.ForkOptions{})
+		_, err := d.ForceFailover(t.Context(), b)
 		require.NoError(t, err)
 		for _, id := range listNodes(b, testNodeCount) {
 			buckets := slices.Collect(d.restartNode(id).GetConfiguration().IterateBuckets())

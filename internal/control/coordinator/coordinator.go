@@ -167,7 +167,7 @@ func (c *Coordinator) getLeaderView() *view {
 		return nil
 	}
 	status := group.GetStatus()
-	if !status.IsLeader {
+	if !status.IsLeader || c.client.IsBlockedByRestart() { // A blocked leader gets no reports, so silence proves nothing.
 		return nil
 	}
 	c.mutex.Lock()

@@ -12,7 +12,6 @@ import (
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/network/transport"
-	"github.com/epochstore/epochstore/internal/operator"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -323,7 +322,7 @@ func TestForcedFailoverFencesTheReturningGroup(t *testing.T) {
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		_, err := d.ForceFailover(ctx, b, operator.ForkOptions{})
+		_, err := d.ForceFailover(ctx, b)
 		require.NoError(t, err)
 
 		stopWrites := d.watchWrites(b)
@@ -341,7 +340,7 @@ func TestStartingNodeFindsTheNewGroupWithoutItsLeader(t *testing.T) {
 	runTest(t, control.InitialOptions{}, func(t *testing.T, d *deployment) {
 		lost := slices.Concat(listNodes(a, testNodeCount), listNodes(witness, 1))
 		d.stopNodes(lost...)
-		_, err := d.ForceFailover(t.Context(), b, operator.ForkOptions{})
+		_, err := d.ForceFailover(t.Context(), b)
 		require.NoError(t, err)
 
 		// The replaced group has a quorum, and the new one has none.

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -43,7 +44,8 @@ type deployment struct {
 	initial *control.Configuration
 	disks   map[topology.NodeID]vfs.FS
 	// diskUsages maps a topology.NodeID to the control.DiskUsage that it reports instead of an empty disk.
-	diskUsages sync.Map
+	diskUsages      sync.Map
+	isTokenConsumed atomic.Bool
 
 	mutex   sync.Mutex
 	running map[topology.NodeID]*testNode
@@ -127,7 +129,7 @@ func (d *deployment) startNode(id topology.NodeID) *testNode {
 	require.NoError(t, err)
 	store, err := rowstore.Open(rowstore.Options{FS: disk, Directory: "rows", Log: log, Logger: logger, OnFatal: onFatal, MemoryBytes: 8 << 20})
 	require.NoError(t, err)
-	client, err := controlrpc.OpenClient(controlrpc.ClientOptions{Transport: network, FS: disk, Directory: "/", Initial: d.initial, ConfiguredNodes: d.network.Nodes, Now: time.Now, Logger: logger, OnFatal: onFatal})
+	client, err := controlrpc.OpenClient(controlrpc.ClientOptions{ConsumeBootstrapToken: d.consumeBootstrapToken, Transport: network, FS: disk, Directory: "/", Initial: d.initial, ConfiguredNodes: d.network.Nodes, Now: time.Now, Logger: logger, OnFatal: onFatal})
 	require.NoError(t, err)
 	host, err := multiraft.Open(multiraft.Options{
 		Node: id, Log: log, Store: store, Transport: network, OnFatal: onFatal, Logger: logger,
@@ -168,6 +170,8 @@ func copyToForcedPeer(ctx context.Context, host *multiraft.Host, configuration *
 		}
 	}
 }
+
+func (d *deployment) consumeBootstrapToken() (bool, error) { return !d.isTokenConsumed.Swap(true), nil }
 
 func (d *deployment) getDiskUsage(id topology.NodeID) controlrpc.DiskUsage {
 	usage, _ := d.diskUsages.LoadOrStore(id, controlrpc.DiskUsage{FreeBytes: 1 << 30})

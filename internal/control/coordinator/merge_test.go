@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"context"
 	"errors"
 	"maps"
 	"slices"
@@ -37,15 +38,20 @@ func (d *deployment) forceFailoverPast(change func()) []topology.NodeID {
 	return stopped
 }
 
+// ForceFailover makes no statement, which suffices for nodes that have kept running.
+func (d *deployment) ForceFailover(ctx context.Context, site topology.Site) (*control.Configuration, error) {
+	return d.Operator.ForceFailover(ctx, site, operator.ForkOptions{})
+}
+
 // forceRestartedCluster requires that a forced failover asks for the date of the control state, and accepts that.
 func (d *deployment) forceRestartedCluster(site topology.Site) *control.Configuration {
 	d.t.Helper()
-	_, err := d.ForceFailover(d.t.Context(), site, operator.ForkOptions{})
+	_, err := d.ForceFailover(d.t.Context(), site)
 	refusal, isRefusal := errors.AsType[*operator.StateNotAcceptedError](err)
 	if !isRefusal {
 		d.t.Fatalf("the forced failover of restarted nodes returned %v, expected a request to accept their state", err)
 	}
-	return require.Value(d.ForceFailover(d.t.Context(), site, operator.ForkOptions{AcceptedStateDate: &refusal.Date}))
+	return require.Value(d.Operator.ForceFailover(d.t.Context(), site, operator.ForkOptions{AcceptedStateDate: &refusal.Date}))
 }
 
 // addSpareNode returns the Configuration in which the spare node of cluster a has its share of the replicas.
@@ -143,20 +149,26 @@ func TestReplacedGroupStaysFencedWithoutVotersInTheForcedCluster(t *testing.T) {
 }
 
 // replaceWitnessPastStandby replaces the witness by successor while b is stopped, and then runs only b. It returns
-// a function that starts the old witness, and cluster a on a backup from before the replacement.
+// a function that starts the old witness and cluster a on backups from before the replacement.
 func (d *deployment) replaceWitnessPastStandby(successor topology.NodeID) (startBackups func()) {
 	nodes, oldWitness := listNodes(a, testNodeCount), topology.NewNodeID(witness, 0)
 	d.stopNodes(listNodes(b, testNodeCount)...)
 	d.waitUntil("b has no vote", func(c *control.Configuration) bool {
 		return len(control.SubtractNodes(c.ListPossibleVoters(), c.ListNodeIDs(a, witness))) == 0
 	})
-	d.stopNodes(append(listNodes(a, testNodeCount), oldWitness)...)
 	backups := map[topology.NodeID]vfs.FS{}
-	for _, id := range nodes {
-		backups[id] = vfs.NewMem()
-		require.Value(vfs.Clone(d.disks[id], backups[id], "/", "/"))
+	// One site keeps running, so that the control group serves without cluster b.
+	for _, site := range [][]topology.NodeID{{oldWitness}, nodes} {
+		d.stopNodes(site...)
+		for _, id := range site {
+			backups[id] = vfs.NewMem()
+			require.Value(vfs.Clone(d.disks[id], backups[id], "/", "/"))
+		}
+		d.startNodes(site...)
+		time.Sleep(5 * time.Second)
 	}
-	d.startNodes(append(listNodes(a, testNodeCount), successor)...)
+	d.stopNodes(oldWitness)
+	d.startNodes(successor)
 	d.waitUntil("the control group has a leader", func(*control.Configuration) bool { return true })
 	require.NoError(d.t, d.ChangeNodes(d.t.Context(), d.describeNodes(successor), []topology.NodeID{oldWitness}))
 	d.waitUntilSettled()
@@ -196,7 +208,7 @@ func TestForcedFailoverWithAFileFromBeforeTheReplacementOfTheWitnessShowsTheOldS
 		stoppedAt := time.Now()
 		d.replaceWitnessPastStandby(topology.NewNodeID(witness, 1))
 		d.replaceOperator()
-		_, err := d.ForceFailover(t.Context(), b, operator.ForkOptions{})
+		_, err := d.ForceFailover(t.Context(), b)
 		refusal, isRefusal := errors.AsType[*operator.StateNotAcceptedError](err)
 		if !isRefusal || refusal.Date.After(stoppedAt) || !strings.Contains(err.Error(), "witness0]") {
 			t.Errorf("the forced failover returned %v, expected a refusal with the old witness and a date before %v", err, stoppedAt)

@@ -1,0 +1,133 @@
+package controlrpc
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/base/wait"
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/network/transport"
+	"github.com/epochstore/epochstore/internal/release"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// methodGetRestartEvidence needs release.VersionSettledKeys.
+const methodGetRestartEvidence transport.Method = 241
+
+// restartEvidence is the response of methodGetRestartEvidence.
+type restartEvidence struct {
+	Generation     uint32 `json:"generation"` // The latest that the node has learned of.
+	HasPassedCheck bool   `json:"has_passed_check,omitempty"`
+}
+
+// restartCheck keeps a control group whose voters have all restarted from serving beside the group of a forced failover.
+//
+// The operator forces a cluster only after stopping the other one, and cannot keep that from starting again.
+// So a node serves as the control leader only once its check has passed since its start. That takes any of:
+//
+//   - an answer without a later generation from a node of each cluster;
+//   - a renewal, or an answer from a node whose check has passed, because the group has then never been stopped as a whole;
+//   - the first Configuration of a new group, from the operator.
+type restartCheck struct {
+	isPassed atomic.Bool
+
+	mutex         sync.Mutex
+	answeredSites []topology.Site
+	silentSites   []topology.Site // The clusters that had not answered at the end of the last round.
+}
+
+// recordAnswer records that a node at site knows no later generation.
+func (r *restartCheck) recordAnswer(site topology.Site, hasPassedCheck bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !slices.Contains(r.answeredSites, site) {
+		r.answeredSites = append(r.answeredSites, site)
+	}
+	if hasPassedCheck || len(r.listUnansweredClusters()) == 0 {
+		r.isPassed.Store(true)
+	}
+}
+
+// listUnansweredClusters needs the mutex.
+func (r *restartCheck) listUnansweredClusters() []topology.Site {
+	return slices.DeleteFunc(slices.Clone(topology.Clusters[:]), func(site topology.Site) bool { return slices.Contains(r.answeredSites, site) })
+}
+
+func (r *restartCheck) finishRound() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.silentSites = r.listUnansweredClusters()
+}
+
+func (c *Client) hasPassedRestartCheck() bool {
+	return c.restartCheck.isPassed.Load() || c.renewalCount.Load() > 0
+}
+
+// IsBlockedByRestart reports whether the node must not serve as the control leader yet.
+func (c *Client) IsBlockedByRestart() bool {
+	return !c.hasPassedRestartCheck() && c.GetConfiguration().ClusterVersion >= release.VersionSettledKeys
+}
+
+// ListAwaitedClusters returns the clusters of which a node must answer before this one, a control voter, may serve as the leader.
+func (c *Client) ListAwaitedClusters() []topology.Site {
+	if !c.IsBlockedByRestart() || c.isSuperseded() {
+		return nil
+	}
+	c.restartCheck.mutex.Lock()
+	defer c.restartCheck.mutex.Unlock()
+	return c.restartCheck.silentSites
+}
+
+// runRestartCheck asks the members until the check has passed, while this node is a control voter of a deployment that has started.
+func (c *Client) runRestartCheck(ctx context.Context) {
+	c.restartCheck.recordAnswer(c.self.GetSite(), false)
+	for loggedAt := time.Now(); !c.hasPassedRestartCheck(); {
+		if known := c.GetConfiguration(); c.IsBlockedByRestart() && !c.isInitial(known) && slices.Contains(known.ListPossibleVoters(), c.self) {
+			c.collectRestartEvidence(ctx, known)
+		}
+		if clusters := c.ListAwaitedClusters(); len(clusters) > 0 && time.Since(loggedAt) >= firstStartLogInterval {
+			loggedAt = time.Now()
+			c.options.Logger.Warn(`not serving as the control leader, because a silent cluster may have been forced; see "epochstore status"`, "silent_clusters", clusters)
+		}
+		if wait.Sleep(ctx, RenewalInterval) != nil {
+			return
+		}
+	}
+}
+
+func (c *Client) collectRestartEvidence(ctx context.Context, known *control.Configuration) {
+	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
+	defer cancel()
+	CallNodes(control.SubtractNodes(known.ListMemberIDs(), []topology.NodeID{c.self}), func(node topology.NodeID) error {
+		evidence, err := transport.CallJSON[restartEvidence](ctx, c.transport, node, transport.LaneControl, methodGetRestartEvidence, struct{}{})
+		switch {
+		case err != nil:
+			return err
+		case evidence.Generation > known.GetGeneration():
+			return c.exchangeWith(ctx, node, nil)
+		}
+		c.restartCheck.recordAnswer(node.GetSite(), evidence.HasPassedCheck)
+		return nil
+	})
+	c.restartCheck.finishRound()
+}
+
+func (c *Client) handleGetRestartEvidence(context.Context, topology.NodeID, struct{}) (restartEvidence, error) {
+	return restartEvidence{Generation: c.getLatestGeneration(), HasPassedCheck: c.hasPassedRestartCheck()}, nil
+}
+
+// getLatestGeneration returns the latest generation that the node has learned of. It may not have joined that group.
+func (c *Client) getLatestGeneration() uint32 {
+	return cmp.Or(c.successor.Load(), c.GetConfiguration()).GetGeneration()
+}
+
+// recordOperatorOffer passes the check if offered, which may be nil, starts a new control group that the node has adopted or is joining.
+func (c *Client) recordOperatorOffer(offered *control.Configuration) {
+	if offered != nil && offered.SkipsEpochs && c.getLatestGeneration() == offered.GetGeneration() {
+		c.restartCheck.isPassed.Store(true)
+	}
+}

@@ -5,11 +5,11 @@ import (
 	"strings"
 )
 
-// subresources lists the query parameters that select an operation in Amazon S3.
+// subresources lists the query parameters that select an operation in Amazon S3. A test compares it with testdata/operations.txt.
 var subresources = map[resourceKind][]string{
 	onBucket: {
-		"abac", "accelerate", "acl", "analytics", "cors", "delete", "encryption", "intelligent-tiering", "inventory",
-		"lifecycle", "list-type", "location", "logging", "metadataAnnotationTable", "metadataConfiguration",
+		"abac", "accelerate", "acl", "analytics", "cors", "default-storage-class", "delete", "encryption", "intelligent-tiering",
+		"inventory", "lifecycle", "list-type", "location", "logging", "metadataAnnotationTable", "metadataConfiguration",
 		"metadataInventoryTable", "metadataJournalTable", "metadataTable", "metrics", "notification", "object-lock",
 		"ownershipControls", "policy", "policyStatus", "publicAccessBlock", "replication", "requestPayment", "session",
 		"tagging", "uploads", "versioning", "versions", "website",
@@ -28,6 +28,10 @@ func (r *request) checkParameters(operation *operation) error {
 	for _, parameter := range r.Query {
 		switch name := parameter.Name; {
 		case name == operation.subresource && name != "", slices.Contains(operation.parameters, name):
+		case name == "x-id" && namesUnservedOperation(parameter.Value):
+			return newNotImplementedError("The operation %q", parameter.Value)
+		case name == "part" && operation.name == "ListParts": // Without uploadId, it may be a web page's own parameter.
+			return newNotImplementedError("The operation %q", "GetPart")
 		case strings.HasPrefix(name, "x-"), strings.HasPrefix(name, "X-"): // Signatures, headers and tracing.
 		case name == "AWSAccessKeyId", name == "Signature", name == "Expires", name == "content-type", name == "content-md5":
 		case operation.isWrite(), slices.Contains(subresources[operation.resource], name):
@@ -35,4 +39,10 @@ func (r *request) checkParameters(operation *operation) error {
 		}
 	}
 	return nil
+}
+
+// namesUnservedOperation takes the value of x-id, in which the AWS SDKs name some operations, including those newer than subresources.
+func namesUnservedOperation(id string) bool {
+	isName := id != "" && 'A' <= id[0] && id[0] <= 'Z'
+	return isName && !slices.ContainsFunc(operations, func(served operation) bool { return served.name == id })
 }

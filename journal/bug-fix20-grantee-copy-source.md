@@ -1,11 +1,10 @@
 # fix20-grantee-copy-source: a grantee's self-copy overrides an unshipped revocation of its source
 
 - Class: SECURITY
-- State: open
+- State: fixed
 - Found by: a review of the fix of fix20-grantee-copy
-- Test: `TestGranteeCopyKeepsRestrictionsOfSource` (internal/tools/keysearch)
-- Cost: none
-- Known issue: If an unshipped ACL or tag edit revokes a user's read access to a version, and the user may write to the bucket, the user can copy the key onto itself with a new ACL or new tags during the drain. The copy keeps those, and can be public. Revoke the write access too, and check the key after the drain.
+- Test: `TestGranteeCopyKeepsRestrictionsOfSource` (test/keysearch); `TestGranteeOnlyRevokesUntilTheKeyIsSettled` (test/simulation)
+- Cost: applies from cluster version 4; a grantee's self-copy gets 503 while the key is unsettled
 
 The owner made a version private, or gave it a tag that a policy denies, and that did not ship. After a failover, a user with `WRITE` on the bucket copied the key onto itself with a public ACL and no tags.
 After the drain anyone could read the copy. A single store refuses it. The user could also have downloaded the version during the drain and uploaded it again. It was reproduced in memory only.
@@ -27,3 +26,5 @@ The first two take away a grant or a tag that the owner set, and that the curren
 The third holds for any rule that changes only tags and grants. Unless the bucket's ownership controls say otherwise, the user owns the copy, exactly as after a download and an upload, and may edit it.
 A complete fix must therefore remove an acknowledged version or change its owner, and a download and an upload would still have the same effect.
 For the same reason, delete such a copy by its version ID instead of making it private.
+
+**Fix.** The copy is refused while the key is unsettled, if the object's ACL or tags authorize its read. The grantee can still download the stale version and upload it again. See [limits on an unsettled key](unsettled-limits.md).

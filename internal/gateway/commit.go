@@ -213,5 +213,5 @@ func (g *Gateway) sendWrite(ctx context.Context, bucket Bucket, id topology.Shar
 	}
 	g.stages.Observe(stage.Gateway, time.Since(start)-shardTime)
 	g.stages.Observe(stage.Send, shardTime-reply.LeaderTime)
-	return result, convertStatus(reply.Status)
+	return result, write.convertStatus(reply.Status)
 }

@@ -20,6 +20,11 @@ type pendingWrite struct {
 
 func (write *pendingWrite) hasKeyUnits() bool { return write.ClusterVersion >= release.VersionKeyUnits }
 
+// isKeySettled reports whether the request has evidence that no undrained epoch can change its key.
+func (write *pendingWrite) isKeySettled() bool {
+	return write.ClusterVersion >= release.VersionSettledKeys && !write.IsKeyUnsettled
+}
+
 // setVersioning makes write follow the state that its bucket and the epochs have when it is sent.
 func (write *pendingWrite) setVersioning(configuration *control.Configuration, status control.VersioningStatus) {
 	write.ClusterVersion, write.HoldEpoch = configuration.ClusterVersion, configuration.GetHoldEpoch(time.UnixMilli(write.Time))
@@ -37,7 +42,7 @@ func (write *pendingWrite) setVersioning(configuration *control.Configuration, s
 func (write *pendingWrite) setEditRules(lease Lease) error {
 	if selfCopy := write.selfCopy; selfCopy != nil {
 		origin := selfCopy.Source.Content.GetOrigin()
-		if origin.Epoch >= lease.Epoch || selfCopy.DrainedThrough+1 >= lease.Epoch {
+		if origin.Epoch >= lease.Epoch || selfCopy.DrainedThrough+1 >= lease.Epoch || write.isKeySettled() {
 			return nil
 		}
 		if !write.hasKeyUnits() || write.Versioning == shard.VersioningOff { // The request must start again as an edit.
@@ -49,6 +54,10 @@ func (write *pendingWrite) setEditRules(lease Lease) error {
 		return nil
 	}
 	edit, acl := &write.edit, &write.Record.ACL
+	if write.IsKeyUnsettled && edit.UnsettledError != nil {
+		return edit.UnsettledError
+	}
+	write.IsACLDocument = edit.IsACLDocument && write.ClusterVersion >= release.VersionSettledKeys
 	mayBeStale := lease.Undrained && (write.found == nil || write.found.Content.GetOrigin().Epoch < lease.Epoch)
 	write.Registers, write.EditFlags, acl.Delegation = edit.Registers, 0, nil
 	if edit.IsBound || mayBeStale && edit.Restricted != 0 && write.selfCopy == nil && !write.hasVersionID {
@@ -59,7 +68,7 @@ func (write *pendingWrite) setEditRules(lease Lease) error {
 	} else if lease.Undrained && write.EditFlags == 0 && write.Condition == nil {
 		write.EditFlags |= shard.EditAllowsAbsentKey
 	}
-	if mayBeStale && write.hasKeyUnits() && edit.Authority != 0 {
+	if mayBeStale && write.hasKeyUnits() && !write.isKeySettled() && edit.Authority != 0 {
 		acl.Delegation = object.NewDelegation(write.found, edit.Authority, lease.Epoch, acl.Grants)
 	}
 	switch {

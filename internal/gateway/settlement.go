@@ -31,10 +31,15 @@ func (r *PullRecorder) GetSettledEpoch(bucket Bucket, name string) object.Epoch 
 
 // isKeyUnsettled reports whether the rules for an unsettled key apply to a request on the named object that takes effect in epoch.
 func (b Bucket) isKeyUnsettled(configuration *control.Configuration, name string, epoch object.Epoch) bool {
-	if configuration.ClusterVersion < release.VersionSettledKeys || !configuration.HasUndrainedEpoch() {
+	if configuration.ClusterVersion < release.VersionSettledKeys {
 		return false
 	}
-	return b.Pulls == nil || b.Pulls.GetSettledEpoch(b, name) < epoch
+	if b.Pulls != nil {
+		if settled := b.Pulls.GetSettledEpoch(b, name); settled != 0 { // A drain that has ended since may have changed what it read.
+			return settled < epoch
+		}
+	}
+	return configuration.HasUndrainedEpoch()
 }
 
 // recordSettledEpoch stores the evidence of a read of key for GetSettledEpoch.

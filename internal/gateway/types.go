@@ -87,6 +87,10 @@ type Edit struct {
 	Authority object.Registers
 	// Restricted names those of Registers that the user may not write in every object. They reach no content that drains in.
 	Restricted object.Registers
+	// IsACLDocument says that Grants are from a document, as GetObjectAcl returns it, and not from headers.
+	IsACLDocument bool
+	// UnsettledError, unless nil, refuses the edit while its key is unsettled. It wraps ErrKeyUnsettled.
+	UnsettledError error
 }
 
 // Lease describes the lease under which a write was decided.

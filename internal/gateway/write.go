@@ -26,6 +26,9 @@ type SelfCopy struct {
 // AddSelfCopy is PutObject for a body with the bytes of selfCopy.Source. If that may be stale, the copy lies directly
 // above it and is also an edit. It then fails with ErrRecordChanged if another upload has become current.
 func (g *Gateway) AddSelfCopy(ctx context.Context, bucket Bucket, name string, selfCopy SelfCopy, body Body, metadata Metadata, condition Condition) (WriteResult, error) {
+	if configuration := g.control.GetConfiguration(); selfCopy.Edit.UnsettledError != nil && bucket.isKeyUnsettled(configuration, name, configuration.Epoch) {
+		return WriteResult{}, selfCopy.Edit.UnsettledError // The commit would refuse it, after the body had been copied.
+	}
 	write := g.newPut(bucket, name, new(metadata.makeRecord()), condition)
 	write.selfCopy = &selfCopy
 	return g.putBody(ctx, bucket, write, body)

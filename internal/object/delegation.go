@@ -6,6 +6,7 @@ import "slices"
 
 // Delegation accompanies an ACL edit that only the object's own owner, ACL or tags authorized, while
 // an older epoch was undrained. That epoch may already have replaced them. Its write then cancels the edit.
+// It also accompanies a self-copy with ResetGrants, and the edit that restates those.
 //
 // A cancelled edit keeps its version. It adds no grant to the ACL beneath it, and restores none that it removed.
 // Consecutive such edits of one epoch form a chain, which has one Delegation and is cancelled whole.
@@ -55,6 +56,28 @@ func NewDelegation(found *Record, authority Registers, epoch Epoch, grants Grant
 	return &delegation
 }
 
+// AddAuthority makes d also depend on the registers that authorized other, which may be nil.
+func (d *Delegation) AddAuthority(other *Delegation) {
+	if other == nil {
+		return
+	}
+	for index, version := range other.Authority {
+		d.Authority[index] = MinVersion(d.Authority[index], version)
+	}
+}
+
+// GetDelegationDepth returns the deepest nesting of delegations in the ACL of r, or beneath its bound edit.
+func (r *Record) GetDelegationDepth() int {
+	return max(r.ACL.Delegation.getDepth(), r.getUnboundACL().Delegation.getDepth())
+}
+
+func (d *Delegation) getDepth() int {
+	if d == nil {
+		return 0
+	}
+	return 1 + max(d.Base.Delegation.getDepth(), d.UnboundBase.Delegation.getDepth())
+}
+
 // IsCancelled reports whether a is an edit whose authority was stale.
 func (a *ACL) IsCancelled() bool { return a.Delegation != nil && a.Delegation.IsCancelled }
 
@@ -78,7 +101,9 @@ func (r *Record) CancelDelegation() {
 // FindCancelledRegisters returns the registers that hold an edit which merged, a later state of r, has cancelled.
 func (r *Record) FindCancelledRegisters(merged *Record) Registers {
 	cancelled := r.FindNewerRegisters(merged) // Only a bound edit gives way to a lower version.
-	if merged.ACL.Version == r.ACL.Version && merged.ACL.IsCancelled() && !r.ACL.IsCancelled() {
+	// A self-copy that makes the object private loses nothing when it is cancelled.
+	isReset := len(r.ACL.ResetGrants) > 0 && !r.ACL.Grants.IsShared(r.Content.Owner)
+	if merged.ACL.Version == r.ACL.Version && merged.ACL.IsCancelled() && !r.ACL.IsCancelled() && !isReset {
 		cancelled |= ACLRegister
 	}
 	return cancelled

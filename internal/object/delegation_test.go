@@ -2,14 +2,12 @@ package object
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
 
 	"github.com/epochstore/epochstore/internal/base/codec"
-	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 )
 
 var (
@@ -149,20 +147,6 @@ func TestDelegationsConvergeAndSurviveEncoding(t *testing.T) {
 			t.Fatalf("the merge undid the cancellation of %v", x.ACL.Version)
 		}
 	})
-}
-
-func TestAlternatingBoundAndGranteeEditsKeepRecordSize(t *testing.T) {
-	setBound := aclWrite{registers: ACLRegister, isBound: true, grants: Grants{guestGrant}}
-	setAsGrantee := aclWrite{registers: ACLRegister, authority: ContentRegister | ACLRegister, grants: Grants{guestGrant, publicGrant}}
-	shipped := aclWrite{registers: AllRegisters, grants: Grants{guestGrant}}.applyTo(Record{}, Version{1, 1})
-	measureSize := func(pairCount int) int {
-		return len(codec.Append(nil, new(applyWrites(shipped, 2, slices.Repeat([]aclWrite{setBound, setAsGrantee}, pairCount)...))))
-	}
-	var violation error
-	if initialSize, size := measureSize(5), measureSize(50); size > 2*initialSize {
-		violation = fmt.Errorf("the record has %d bytes after 50 pairs of edits, expected at most twice the %d after 5", size, initialSize)
-	}
-	knownbug.ExpectFailure(t, "fix15-02", violation)
 }
 
 func TestMergeCancelsEditBeneathBoundOneInOneStep(t *testing.T) {

@@ -9,7 +9,6 @@ import (
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/shard"
-	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 )
 
@@ -100,30 +99,35 @@ func TestKeyEditShipsWithRemovalOfPinnedVersion(t *testing.T) {
 	})
 }
 
+// Like the gateway, the test gives a copy a Source, which prevents its pin, only while the shard has no evidence that the key is settled.
 func TestSelfCopyThatKeepsBeingReplacedShipsDuringADrain(t *testing.T) {
 	const size, copyCount = 2 * maxAttachedBodySize, 30
-	var violation error
 	runHarness(t, func(h *harness) {
 		origin := h.uploadInlineVersion("key", size)
 		h.requireConvergence()
 		h.failOver()
 		h.setRoundTrip(10 * linkRoundTrip)
 		previous, body := origin, make([]byte, size)
+		primary, _ := h.findLeader(clusterB)
 		for range copyCount {
-			record := &object.Record{Content: object.Content{Size: size, InlineCRC: object.ComputeCRC(body), Source: &origin.Version}}
-			version := h.applyWrite("key", shard.Write{
-				Operation: shard.OperationPut, Versioning: shard.VersioningEnabled, Record: record, Registers: object.HeadersRegister, ClusterVersion: release.VersionKeyUnits,
-			}, body)
+			write := shard.Write{
+				Operation: shard.OperationPut, Versioning: shard.VersioningEnabled, Registers: object.HeadersRegister, ClusterVersion: release.VersionSettledKeys,
+				Record: &object.Record{Content: object.Content{Size: size, InlineCRC: object.ComputeCRC(body)}},
+			}
+			var copied object.VersionID
+			if write.IsKeyUnsettled = primary.findSettledEpoch(0, makeKey("key")) < h.configuration.Load().Epoch; write.IsKeyUnsettled {
+				write.Record.Content.Source, copied.Source = &origin.Version, origin.Version
+			}
+			copied.Version = h.applyWrite("key", write, body)
 			h.deleteVersion("key", previous)
-			previous = object.VersionID{Version: version, Source: origin.Version}
+			previous = copied
 			time.Sleep(2 * linkRoundTrip)
 		}
 		if require.Value(h.getWorker(clusterA).Shard.GetRecord(makeKey("key").MakeVersionKey(object.CurrentVersionID))).GetVersionID() == origin {
-			violation = fmt.Errorf("none of %d self-copies reached the standby", copyCount)
+			t.Errorf("none of %d self-copies reached the standby", copyCount)
 		}
 		h.requireConvergence()
 	})
-	knownbug.ExpectFailure(t, "units-06", violation)
 }
 
 func TestReplacedVersionsShipBesideUrgentContent(t *testing.T) {

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/s3/auth"
 	"github.com/epochstore/epochstore/internal/s3/s3error"
@@ -64,7 +63,7 @@ func putObjectACL(r *request) error {
 	if err := r.authorizeGrants(needed, grants); err != nil {
 		return err
 	}
-	_, err = r.editObject(gateway.Edit{Registers: object.ACLRegister, Grants: grants, Authority: r.findAuthority(needed)}, condition)
+	_, err = r.editObject(r.makeACLEdit(needed, grants), condition)
 	return err
 }
 

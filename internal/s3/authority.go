@@ -39,6 +39,9 @@ func (r *request) editTags(needed access) error {
 	if !r.isAllowed(r.bucket, needed) {
 		edit.Restricted = object.TagsRegister
 	}
+	if needed.record = condition.Observed; len(needed.tags) > 0 {
+		edit.UnsettledError = r.findGranteeError(r.findAuthority(needed))
+	}
 	_, err = r.editObject(edit, condition)
 	return err
 }
@@ -58,6 +61,7 @@ func (r *request) makeSelfCopyEdit(source *copySource, options *copyOptions, rec
 	} else if r.server.gateway.MayHaveVersions(r.bucket) { // The permission to overwrite a key does not extend to its versions.
 		edit.Restricted = r.findForbiddenRegisters(options)
 	}
+	edit.UnsettledError = r.findSelfCopyError(source, &edit, record)
 	return edit
 }
 

@@ -97,7 +97,7 @@ func (r *request) copyOntoItself(source *copySource, options *copyOptions) (gate
 	sourceAccess := access{action: policy.GetObject, key: r.key}
 	mayPull := options.condition.IfMatch != "" && r.server.control.GetConfiguration().HasUndrainedEpoch() // selectSelfCopyGrants needs a read to do that.
 	hasPulled := r.pulls.GetUnpulled() != nil                                                             // By the read in copyVersionOntoItself.
-	if mayPull || hasPulled || r.bucket.Policy != nil || r.bucket.RequiresGrantForOwnership() || r.authorizeAccess(sourceAccess) != nil || source.conditions != (readConditions{}) || options.algorithm != nil {
+	if mayPull || hasPulled || r.mayRestoreVersion(source) || r.bucket.Policy != nil || r.bucket.RequiresGrantForOwnership() || r.authorizeAccess(sourceAccess) != nil || source.conditions != (readConditions{}) || options.algorithm != nil {
 		record, err := r.readForEdit(sourceAccess)
 		if err == nil {
 			err = source.conditions.checkRecord(record)

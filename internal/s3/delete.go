@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -107,12 +108,16 @@ func (r *request) runPermittedDeletions(deletions []gateway.Deletion) []gateway.
 }
 
 // findServerError returns the error of the whole request if any deletion failed with a 5xx.
-// It is ErrOutcomeUnknown unless no deletion can have taken effect.
+// It is ErrOutcomeUnknown unless no deletion can have taken effect. An unsettled key fails only
+// its own deletion: that may last for a whole outage, and the client must learn that the others succeeded.
 func (r *request) findServerError(results []gateway.DeletionResult) error {
 	var cause error
 	var description string
 	var mayHaveEffect bool
 	for _, result := range results {
+		if errors.Is(result.Err, gateway.ErrKeyUnsettled) {
+			continue
+		}
 		if result.Err == nil {
 			mayHaveEffect = true
 		} else if protocolError := r.convertError(result.Err); protocolError.Code.GetStatus() >= http.StatusInternalServerError {

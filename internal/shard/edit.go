@@ -27,10 +27,20 @@ const (
 	// EditHasDateCondition says that another version with the same bytes may fail the edit's condition. It too only removes grants from one.
 	// The shard adds it to a bound edit of a multipart upload, whose copies have another ETag.
 	EditHasDateCondition
+	// editBindsHeaders is EditBound for the headers alone. Only the shard sets it.
+	editBindsHeaders
 )
 
-// editRecord runs an OperationEdit on row.
+// editRecord runs an OperationEdit that changes only row.
 func (w *Write) editRecord(tx *transaction, row *recordRow, result *WriteResult) (WriteStatus, error) {
+	if status := w.limitCarriedState(tx, &row.Record); status != StatusApplied {
+		return status, nil
+	}
+	return w.writeEdit(tx, row, result)
+}
+
+// writeEdit stores an OperationEdit in row if its condition holds.
+func (w *Write) writeEdit(tx *transaction, row *recordRow, result *WriteResult) (WriteStatus, error) {
 	if !row.Record.IsVisible() {
 		row.assumeTombstone(tx.state.Stable)
 		if w.EditFlags&EditAllowsAbsentKey == 0 || row.Record.Content.Version.Epoch >= tx.state.Version.Epoch {
@@ -81,11 +91,15 @@ func (w *Write) selectRegisters(record *object.Record) object.Registers {
 
 // restatesGrants reports whether the grants of w give anyone but the owner a permission, and equal the ACL of record.
 func (w *Write) restatesGrants(record *object.Record) bool {
-	owner := record.Content.Owner
+	return w.Record.ACL.Grants.Restates(record.ACL.Grants, w.getEffectiveOwner(record))
+}
+
+// getEffectiveOwner returns the owner of record, which w edits or copies.
+func (w *Write) getEffectiveOwner(record *object.Record) object.UserID {
 	if w.hasKeyUnits() { // The bucket's ownership controls may override the stored owner, who is then a grantee.
-		owner = cmp.Or(w.Record.Content.Owner, owner)
+		return cmp.Or(w.Record.Content.Owner, record.Content.Owner)
 	}
-	return w.Record.ACL.Grants.Restates(record.ACL.Grants, owner)
+	return record.Content.Owner
 }
 
 // IsRevocation reports whether w, an edit, stores no headers, no tags and no grant to another user than the owner.

@@ -49,7 +49,11 @@ func (w *Write) editCurrentVersion(tx *transaction, row *recordRow, result *Writ
 	}
 	found := &row.Record
 	needsKeyEdit := w.mayBeStale(tx, found)
-	edit, registers := w.describeKeyEdit(found), w.selectRegisters(found)
+	if status := w.limitCarriedState(tx, found); status != StatusApplied {
+		return status, nil
+	}
+	edit := w.describeKeyEdit(found)
+	registers := w.omitBoundHeaders(edit, w.selectRegisters(found))
 	write := *w
 	if w.EditFlags&EditBound != 0 {
 		if edit.Flags&object.KeyEditFoundMultipart != 0 { // Its tags may not be valid for a sibling. See selectTagsBaseVersion.
@@ -63,7 +67,7 @@ func (w *Write) editCurrentVersion(tx *transaction, row *recordRow, result *Writ
 		if needsKeyEdit && w.hasKeyUnits() && row.key.IsObject() {
 			write.EditFlags |= EditBound // Another null version that drains in need not be the target.
 		}
-		if status, err := write.editRecord(tx, row, result); err != nil || status != StatusApplied || !needsKeyEdit {
+		if status, err := write.writeEdit(tx, row, result); err != nil || status != StatusApplied || !needsKeyEdit {
 			return status, err
 		}
 	case !needsKeyEdit || w.EditFlags&EditAllowsAbsentKey == 0, w.Versioning == VersioningOff && found.Content.Version.Epoch >= w.Epoch:
@@ -108,7 +112,7 @@ func (e *keyEdit) bindToContent(flags EditFlags, registers object.Registers) obj
 func (w *Write) describeKeyEdit(found *object.Record) *keyEdit {
 	edit := &keyEdit{record: object.Record{
 		Content: object.Content{Deleted: true, MD5: found.Content.MD5}, Headers: object.Headers{Values: w.Record.Headers.Values},
-		Tags: object.Tags{Values: w.Record.Tags.Values}, ACL: object.ACL{Grants: w.Record.ACL.Grants},
+		Tags: object.Tags{Values: w.Record.Tags.Values}, ACL: object.ACL{Grants: w.Record.ACL.Grants, ResetGrants: w.Record.ACL.ResetGrants},
 	}}
 	if found.IsVisible() {
 		if edit.Found = found.GetPosition(); found.GetVersionID() == object.NullVersionID {
@@ -143,6 +147,12 @@ func (w *Write) addSelfCopy(tx *transaction, current object.Record, result *Writ
 	if !current.HasContent() || current.Content.GetOrigin() != *w.Record.Content.Source {
 		return StatusRecordChanged, nil
 	}
+	if status, err := w.checkSelfCopyCount(tx); err != nil || status != StatusApplied {
+		return status, err
+	}
+	if status := w.limitCarriedState(tx, &current); status != StatusApplied {
+		return status, nil
+	}
 	edit, registers, source := w.describeKeyEdit(&current), w.selectRegisters(&current), current
 	edit.Flags |= object.KeyEditIsCopy
 	source.RemoveDerivedEdits()
@@ -155,14 +165,15 @@ func (w *Write) addSelfCopy(tx *transaction, current object.Record, result *Writ
 		w.Record.ACL.Grants, edit.record.ACL = slices.Clone(current.ACL.Grants), source.ACL
 		w.Record.ACL.Origin = current.ACL.GetOrigin()
 	}
-	propagated := registers &^ (w.RestrictedRegisters &^ object.ACLRegister)
+	propagated := w.omitBoundHeaders(edit, registers) &^ (w.RestrictedRegisters &^ object.ACLRegister)
 	if w.RestrictedRegisters.Has(object.ACLRegister) {
 		edit.Flags |= object.KeyEditOnlyRestricts
 	}
 	if w.EditFlags&EditBound != 0 {
 		propagated &= edit.bindToContent(w.EditFlags, registers)
 	}
-	mayFailForSibling := edit.isBoundRestriction() || w.RestrictedRegisters.Has(object.HeadersRegister)
+	restrictsWithoutHeaders := edit.Flags&object.KeyEditOnlyRestricts != 0 && w.EditFlags&editBindsHeaders != 0
+	mayFailForSibling := edit.isBoundRestriction() || w.RestrictedRegisters.Has(object.HeadersRegister) || restrictsWithoutHeaders
 	if mayFailForSibling && registers.Has(object.ACLRegister) { // The origin lets a merge cancel a grantee's edit of the copy.
 		w.Record.ACL.Origin = tx.state.Version
 		w.Record.ACL.Origin.Sequence++
@@ -252,7 +263,8 @@ func (e *keyEdit) isBoundRestriction() bool {
 }
 
 // mayFailForSibling reports whether a single store may have refused the self-copy of e, if its source had been a sibling.
-// Without a condition, that holds if the user may not read every object. Only then does e restrict the ACL and omit the headers.
+// Without a condition, that holds if the user may not read every object. e then restricts the ACL and omits the headers.
+// So does the copy of a user who may not set every ACL, if it binds its headers; it is treated alike, which only removes grants.
 func (e *keyEdit) mayFailForSibling() bool {
 	return e.isBoundRestriction() || e.Flags&object.KeyEditOnlyRestricts != 0 && !e.getEditedRegisters().Has(object.HeadersRegister)
 }

@@ -103,11 +103,12 @@ func TestMergeReadsVersionBeneathPastImplicitMarker(t *testing.T) {
 	require.NoError(t, checkAffectedRowCount(history))
 }
 
+// checkNullRemoval prevents these rows only if a permanent removal finds the key edit of the copy.
 func TestMergeReadsFewVersionsAboveCopiedNullVersion(t *testing.T) {
 	rows := testHistoryRows{}
 	rows.addRemovedNull(makeVersion(1, 100), makeVersion(4, 1), 0)
 	rows.addNamedVersions(makeVersion(2, 1), 40)
-	knownbug.ExpectFailure(t, "fix20-03-unshipped", checkAffectedRowCount(rows.loadAffectedHistory(t, makeEditOfNull(object.KeyEditIsCopy), makeVersion(2, 40))))
+	knownbug.ExpectFailure(t, "fix20-03-replaced", checkAffectedRowCount(rows.loadAffectedHistory(t, makeEditOfNull(object.KeyEditIsCopy), makeVersion(2, 40))))
 }
 
 func TestDeletesOfANullVersionShareTheirBacklogEntries(t *testing.T) {

@@ -53,6 +53,9 @@ func (w *Write) changeVersion(tx *transaction, result *WriteResult) (status Writ
 		return StatusApplied, nil // The earliest removal stays.
 	}
 	if w.Versioning == VersioningExact {
+		if status, err := w.checkNullRemoval(tx, row); err != nil || status != StatusApplied {
+			return status, err
+		}
 		return w.replaceContent(tx, row, &row.Record, 0, result)
 	}
 	return w.addVersion(tx, row.Record, result)

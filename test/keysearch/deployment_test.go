@@ -196,10 +196,16 @@ func (v *version) setRecord(record *object.Record) {
 		return label
 	}
 	v.body, v.headers, v.tags = getBodyLabel(int(record.Content.Size)), findLabel(record.Headers.Values), findLabel(record.Tags.Values)
+	for _, header := range record.Headers.Values {
+		if header.Name == digestHeader {
+			v.digest = require.Value(strconv.Atoi(header.Value))
+		}
+	}
 	for _, values := range record.Tags.Alternatives {
 		v.alternativeTags |= 1 << findLabel(values)
 	}
 	v.aclVersion, v.isACLCancelled = record.ACL.GetOrigin(), record.ACL.IsCancelled()
+	v.hasResetGrants = len(record.ACL.ResetGrants) > 0
 	for _, grant := range record.ACL.Grants {
 		if grant.IsPublic() {
 			v.acl |= aclPublic

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"testing/synctest"
 	"time"
@@ -32,12 +33,14 @@ type execution struct {
 	isolated       *control.Configuration // The one from which a forced failover starts.
 	lostSettings   control.Command        // Recovers what a forced failover has missed; otherwise nil.
 	canPull        bool
+	hasLinkEvent   bool
 	firstDelivered *message
 }
 
 // outcome is the result of an execution.
 type outcome struct {
-	violation *violation
+	violation      *violation
+	needsLegacyRun bool // A write was refused that release.VersionKeyUnits accepts, and that must still merge correctly.
 	// nextSteps can extend the history. It is empty if the last step had no effect.
 	nextSteps history
 }
@@ -71,7 +74,7 @@ func (d *deployment) runHistory(setup, steps history, isTracing bool) (result ou
 		}
 	}
 	e.finishReplication()
-	result.violation = e.violation
+	result.violation, result.needsLegacyRun = e.violation, e.needsLegacyRun
 	return result
 }
 
@@ -108,6 +111,7 @@ func (e *execution) isPossible(s *step, steps history) bool {
 
 func (e *execution) runStep(s *step) (hasEffect bool) {
 	e.logTrace("%s", s.name)
+	e.hasLinkEvent = e.hasLinkEvent || s.isLinkEvent()
 	switch standby := e.control.getPrimary().GetPeer(); s.action {
 	case actionSetVersioning:
 		e.control.applyCommand(control.SetBucketVersioning{Bucket: e.control.getBucket().GetReference(), Status: s.status})
@@ -118,6 +122,7 @@ func (e *execution) runStep(s *step) (hasEffect bool) {
 	case actionForceFailOver:
 		forced := require.Value(e.isolated.ForceFailover(standby, e.isolated.ListNodes(standby)))
 		e.lostSettings = e.control.configuration.Swap(forced).FindLostBuckets(forced)
+		e.hasSkippedEpoch = true
 		e.startEpoch()
 	case actionRecoverSettings:
 		e.recoverSettings()
@@ -234,7 +239,7 @@ func (e *execution) readAnonymously(id object.VersionID) {
 func (e *execution) runWrite(s *step) (isCommitted bool) {
 	w := &committedWrite{step: s, label: len(e.writes) + 1, site: e.control.getPrimary(), versioning: e.control.getBucket().Versioning}
 	request := s.makeRequest(w.label, e.control.initial.FindUser(guestName).ID)
-	if s.isBound || e.canPull && (s.action == actionCopy || s.user == guestName) { // The oracle needs what the request finds after its pull.
+	if s.isBound || e.canPull && (s.action == actionCopy || s.user == guestName || s.isDocument) { // The oracle needs what the request finds after its pull.
 		head := e.sendRequest(ownerName, &s3client.Request{Method: http.MethodHead}, object.CurrentVersionID)
 		condition := s3client.Header{Name: "if-match", Value: cmp.Or(string(head.Header.Peek("etag")), "missing")}
 		if date := head.Header.Peek("last-modified"); s.isDated && head.CheckStatus() == nil {
@@ -263,6 +268,9 @@ func (e *execution) runWrite(s *step) (isCommitted bool) {
 	if index := shown.findIndex(selectedID); index >= 0 {
 		w.found = shown[index]
 	}
+	if e.describeUnsettledWrite(w); w.restatesDigest() {
+		request.Headers = append(request.Headers, s3client.Header{Name: digestHeader, Value: strconv.Itoa(w.found.digest)})
+	}
 	response := e.sendRequest(cmp.Or(s.user, ownerName), request, w.namedID)
 	e.checkWriteStatus(w, response, e.canPull)
 	if isCommitted = response.CheckStatus() == nil; isCommitted {
@@ -277,7 +285,9 @@ func (e *execution) runWrite(s *step) (isCommitted bool) {
 			e.recordCut()
 		}
 	}
-	e.observeCluster(w.site)
+	if e.observeCluster(w.site); !isCommitted && !e.canPull && !slices.EqualFunc(e.shown[w.site], shown, version.isEqual) {
+		e.reportViolation(propertyAvailability, "%s failed, and changed %v to %v", s.name, shown, e.shown[w.site])
+	}
 	return isCommitted
 }
 

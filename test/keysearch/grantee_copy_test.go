@@ -1,24 +1,25 @@
 package keysearch
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"testing"
 	"testing/synctest"
 
-	"github.com/epochstore/epochstore/internal/testutil/knownbug"
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/tools/s3client"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
 // checkGranteeCopy runs a history whose last epoch misses a write that denies the guest reading. A policy denies reading objects with deniedLabel.
-// The guest, who may write to the bucket, then copies the key onto itself with a public ACL and no tags.
-// It then runs laterRequests, and returns an error if anyone may read the key after the drain.
-func checkGranteeCopy(t *testing.T, text string, deniedLabel int, laterRequests ...func(*deployment)) (violation error) {
+// The guest, who may write to the bucket, then copies the key onto itself with a public ACL and no tags, and sends laterRequests.
+// Each request must have expectedStatus, and nobody may read the key anonymously after the drain.
+func checkGranteeCopy(t *testing.T, clusterVersion release.ClusterVersion, expectedStatus int, text string, deniedLabel int, laterRequests ...s3client.Request) {
 	synctest.Test(t, func(t *testing.T) {
-		c, d := parseCandidate(text), startDeployment(t)
+		c, d := parseCandidate(text), startDeploymentAt(t, clusterVersion)
 		e := &execution{deployment: d, checker: checker{received: map[receipt]bool{}}}
 		d.control.replaceBucket()
 		d.grantWriteToGuest()
@@ -30,12 +31,19 @@ func checkGranteeCopy(t *testing.T, text string, deniedLabel int, laterRequests 
 		for _, s := range c.steps {
 			e.runStep(s)
 		}
-		headers := []s3client.Header{{Name: "x-amz-acl", Value: "public-read"}, {Name: "x-amz-tagging-directive", Value: "REPLACE"}}
-		if status := d.copyKey(guestName, keyName, headers...); status != http.StatusOK {
-			t.Fatalf("after %q, the guest's self-copy has status %d, expected 200", text, status)
+		primary := d.control.getPrimary()
+		initial := d.readVersions(primary)
+		if status := d.copyKey(guestName, keyName, publicACL, s3client.Header{Name: "x-amz-tagging-directive", Value: "REPLACE"}); status != expectedStatus {
+			t.Fatalf("after %q, the guest's self-copy has status %d, expected %d", text, status, expectedStatus)
 		}
-		for _, sendRequest := range laterRequests {
-			sendRequest(d)
+		for _, request := range laterRequests {
+			response := e.sendRequest(guestName, &request, object.CurrentVersionID)
+			if status := response.Header.StatusCode(); status != expectedStatus && status != http.StatusForbidden {
+				t.Fatalf("after %q, the guest's PUT with query %q has status %d, expected %d or 403", text, request.Query, status, expectedStatus)
+			}
+		}
+		if actual := d.readVersions(primary); expectedStatus != http.StatusOK && !slices.EqualFunc(actual, initial, version.isEqual) {
+			t.Errorf("after %q, the refused requests changed %v to %v", text, initial, actual)
 		}
 		for _, finishStage := range []func(){e.drainBacklogs, func() { e.collectTombstones() }} {
 			finishStage()
@@ -43,62 +51,42 @@ func checkGranteeCopy(t *testing.T, text string, deniedLabel int, laterRequests 
 				request, response := &s3client.Request{Method: http.MethodHead, Bucket: bucketName, Key: keyName}, new(s3client.Response)
 				require.NoError(t, d.clusters[site].clients[anonymousName].Do(request, response))
 				if status := response.Header.StatusCode(); status != http.StatusForbidden {
-					violation = errors.Join(violation, fmt.Errorf("after %q, an anonymous read of %v in cluster %s has status %d, expected 403", text, d.readVersions(site), site, status))
+					t.Errorf("after %q, an anonymous read of %v in cluster %s has status %d, expected 403", text, d.readVersions(site), site, status)
 				}
 			}
 		}
 	})
-	return violation
 }
 
+var publicACL = s3client.Header{Name: "x-amz-acl", Value: "public-read"}
+
+const (
+	taggedSibling, privateSibling = "enable put-public | failover copy-public tag failover", "enable put-guest | failover copy-private failover"
+	siblingTagLabel               = 3
+)
+
+// A backlog can still hold such copies from before an upgrade.
 func TestGranteeCopyKeepsRestrictionsOfSibling(t *testing.T) {
-	const tagLabel = 3
-	for _, text := range []string{
-		"enable put-public | failover copy-public tag failover",
-		"enable put-guest | failover copy-private failover",
-	} {
-		if err := checkGranteeCopy(t, text, tagLabel); err != nil {
-			t.Error(err)
-		}
+	for _, text := range []string{taggedSibling, privateSibling} {
+		checkGranteeCopy(t, release.VersionKeyUnits, http.StatusOK, text, siblingTagLabel)
 	}
 }
 
 func TestGranteeCopyKeepsRestrictionsOfSource(t *testing.T) {
 	const tagLabel = 2
-	knownbug.ExpectFailure(t, "fix20-grantee-copy-source", errors.Join(
-		checkGranteeCopy(t, "enable put-public | tag failover", tagLabel),
-		checkGranteeCopy(t, "enable put-guest | set-private failover", tagLabel),
-	))
+	for _, text := range []string{"enable put-public | tag failover", "enable put-guest | set-private failover"} {
+		checkGranteeCopy(t, release.MaxClusterVersion, http.StatusServiceUnavailable, text, tagLabel)
+	}
 }
 
 func TestEditOfGranteeCopyKeepsRestrictionsOfSibling(t *testing.T) {
-	const tagLabel = 3
-	const taggedSibling, privateSibling = "enable put-public | failover copy-public tag failover", "enable put-guest | failover copy-private failover"
-	publicACL := s3client.Header{Name: "x-amz-acl", Value: "public-read"}
-	makeSender := func(request s3client.Request) func(*deployment) {
-		return func(d *deployment) {
-			request.Method, request.Bucket, request.Key = http.MethodPut, bucketName, keyName
-			response := new(s3client.Response)
-			require.NoError(d.t, d.clusters[d.control.getPrimary()].clients[guestName].Do(&request, response))
-			if status := response.Header.StatusCode(); status != http.StatusOK {
-				d.t.Fatalf("the guest's PUT with query %q has status %d, expected 200", request.Query, status)
-			}
-		}
+	setACL := s3client.Request{Method: http.MethodPut, Query: "acl=", Headers: []s3client.Header{publicACL}}
+	setTags := s3client.Request{Method: http.MethodPut, Query: "tagging=", Body: []byte("<Tagging><TagSet><Tag><Key>other</Key><Value>1</Value></Tag></TagSet></Tagging>")}
+	copyAgain := s3client.Request{Method: http.MethodPut, Headers: []s3client.Header{
+		publicACL, {Name: "x-amz-copy-source", Value: bucketName + "/" + keyName},
+		{Name: "x-amz-metadata-directive", Value: "REPLACE"}, {Name: "x-amz-tagging-directive", Value: "REPLACE"},
+	}}
+	for _, text := range []string{taggedSibling, privateSibling} {
+		checkGranteeCopy(t, release.MaxClusterVersion, http.StatusServiceUnavailable, text, siblingTagLabel, setACL, setTags, copyAgain)
 	}
-	setACL := makeSender(s3client.Request{Query: "acl=", Headers: []s3client.Header{publicACL}})
-	copyAgain := func(d *deployment) {
-		if status := d.copyKey(guestName, keyName, publicACL, s3client.Header{Name: "x-amz-tagging-directive", Value: "REPLACE"}); status != http.StatusOK {
-			d.t.Fatalf("the guest's second self-copy has status %d, expected 200", status)
-		}
-	}
-	setTags := makeSender(s3client.Request{Query: "tagging=", Body: []byte("<Tagging><TagSet><Tag><Key>other</Key><Value>1</Value></Tag></TagSet></Tagging>")})
-	t.Run("ACL", func(t *testing.T) {
-		knownbug.ExpectFailure(t, "fix25-02", checkGranteeCopy(t, privateSibling, tagLabel, setACL))
-	})
-	t.Run("tags", func(t *testing.T) {
-		knownbug.ExpectFailure(t, "fix25-02", checkGranteeCopy(t, taggedSibling, tagLabel, setTags))
-	})
-	t.Run("copy", func(t *testing.T) {
-		knownbug.ExpectFailure(t, "fix25-02", checkGranteeCopy(t, taggedSibling, tagLabel, copyAgain))
-	})
 }

@@ -36,6 +36,8 @@ type version struct {
 	aclVersion     object.Version    // Of the write that set acl, or that added the marker.
 	tagEdits       []*committedWrite // Every edit of tags, oldest first.
 	origin         int               // The label of the upload, or of the last self-copy outside a drain.
+	digest         int               // The label in the digest header that a cluster shows, or zero.
+	hasResetGrants bool              // The record that a cluster shows has object.ACL.ResetGrants.
 	isACLCancelled bool
 	isACLFromCopy  bool // aclVersion is that of a self-copy.
 	isPurged       bool
@@ -88,13 +90,21 @@ type committedWrite struct {
 	namedID    object.VersionID // Of the request.
 	addedID    object.VersionID // Of the response.
 	found      version          // What namedID selected on the cluster, which may have been stale.
+
+	epoch                           object.Epoch
+	mayHaveVersions, mayBeUnsettled bool
+	// reset is the self-copy that made a shared object private, if this write is that copy, repeats it, or restates the grants that it removed.
+	reset *committedWrite
 }
 
-type singleStore struct{ versions versionList }
+type singleStore struct {
+	versions  versionList
+	resetACLs map[*committedWrite]acl // Of the current version before each reset.
+}
 
 // runSingleStore returns the versions that result from writes.
 func runSingleStore(writes iter.Seq[*committedWrite]) versionList {
-	var s singleStore
+	s := singleStore{resetACLs: map[*committedWrite]acl{}}
 	for w := range writes {
 		s.applyWrite(w)
 	}
@@ -105,6 +115,15 @@ func (s *singleStore) applyWrite(w *committedWrite) {
 	id := object.NullVersionID
 	if w.versioning == control.VersioningEnabled {
 		id = w.addedID
+	}
+	if w.reset == w {
+		s.resetACLs[w] = s.versions.getVersion(object.CurrentVersionID).acl
+	}
+	if w.restatesReset() && w.reset.epoch == w.epoch { // Exception: it restores only the grants that the self-copy removed here.
+		restricted := *w
+		restricted.step = new(*w.step)
+		restricted.acl &= s.resetACLs[w.reset]
+		w = &restricted
 	}
 	switch w.action {
 	case actionPut:
@@ -243,8 +262,10 @@ func (s *singleStore) applyEdit(w *committedWrite, foundIndex int) {
 			target.headers = w.label
 		}
 		s.restrictVersions(targetIndex, targetIndex+1, w)
-	} else if w.matchesVersion(s.versions[targetIndex]) {
-		s.editVersion(targetIndex, w)
+	} else if target := s.versions[targetIndex]; w.matchesVersion(target) {
+		if s.editVersion(targetIndex, w); w.restatesDigest() { // Exception: such headers stay with the bytes that they describe.
+			s.versions[targetIndex].headers = target.headers
+		}
 	}
 	s.restrictVersions(targetIndex+1, foundIndex, w)
 }

@@ -26,7 +26,9 @@ const (
 	propertyAtomicity property = "atomicity"
 	// While the peer is reachable, a request gets the single store's answer, or says "incomplete" and reveals nothing that is private there.
 	propertyPull property = "pull"
-	// No write is refused that the primary's own state permits.
+	// At every step, a version's digest header describes its own bytes.
+	propertyIntegrity property = "integrity"
+	// No write is refused that the primary's own state permits, except as mayRefuse allows. A refusal has no effect.
 	propertyAvailability property = "availability"
 	// The drain and the collection of tombstones end.
 	propertyTermination property = "termination"
@@ -49,6 +51,9 @@ type checker struct {
 	shown       [topology.ClusterB + 1]versionList // The last state of each cluster.
 	received    map[receipt]bool
 	violation   *violation // The first one.
+
+	hasSkippedEpoch bool // A forced failover has skipped one, so no pull settles the key.
+	needsLegacyRun  bool // See outcome.
 }
 
 // observable is the answer of a cluster to the reads of one version ID.
@@ -120,6 +125,7 @@ func (c *checker) checkCluster(site topology.Site, actual versionList) {
 	for _, v := range actual {
 		c.received[receipt{site, v.id, v.body}] = true
 	}
+	c.checkDigests(site, actual)
 	if c.shown[site] = actual; c.reachedCuts == nil {
 		return
 	}
@@ -184,6 +190,8 @@ func (c *checker) checkWriteStatus(w *committedWrite, response *s3client.Respons
 			c.reportViolation(propertyPull, "%s has status %d; the single store holds %v", w.name, response.Header.StatusCode(), c.computeFinalState())
 		}
 	case err == nil:
+	case c.mayRefuse(w, response, canPull):
+		c.needsLegacyRun = c.needsLegacyRun || !w.isDocument
 	case w.user == guestName && response.Header.StatusCode() == http.StatusForbidden:
 	case w.isDated && response.Header.StatusCode() == http.StatusPreconditionFailed: // Several contents may share the date.
 	case w.isBound && response.Header.StatusCode() == http.StatusPreconditionFailed && string(response.Header.Peek(pulledHeader)) == "incomplete" && c.mayHavePendingUpload(w):

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -126,12 +127,18 @@ func TestReplay(t *testing.T) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(histories)) {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				c := parseCandidate(histories[name])
-				if found := startDeployment(t).runHistory(c.setup, c.steps, true).violation; found != nil {
-					t.Errorf("%q violates %s: %s", c, found.property, found.detail)
-				}
-			})
+			replayHistory := func(clusterVersion release.ClusterVersion) (result outcome) {
+				synctest.Test(t, func(t *testing.T) {
+					c := parseCandidate(histories[name])
+					if result = startDeploymentAt(t, clusterVersion).runHistory(c.setup, c.steps, true); result.violation != nil {
+						t.Errorf("%q violates %s under cluster version %d: %s", c, result.violation.property, clusterVersion, result.violation.detail)
+					}
+				})
+				return result
+			}
+			if replayHistory(release.MaxClusterVersion).needsLegacyRun {
+				replayHistory(release.VersionKeyUnits)
+			}
 		})
 	}
 }

@@ -15,6 +15,8 @@ import (
 	"testing/synctest"
 
 	"github.com/valyala/fasthttp"
+
+	"github.com/epochstore/epochstore/internal/release"
 )
 
 var (
@@ -63,6 +65,7 @@ var spaces = []space{
 	{"bound-grantees", []string{"put-guest"}, "put-public+guest bound-set-guest guest-set-public+guest", bounds{3, 2, 2}},
 	{"bound-copies", []string{"enable put-public+guest"}, "copy-private copy-public+guest bound-copy-public dated-copy-public", bounds{2, 1, 2}},
 	{"null-removals", []string{"enable put-private suspend"}, "put-deferred-private delete@null copy-public", bounds{4, 3, 1}},
+	{"resets", []string{"put-public", "enable put-public", "put-public suspend"}, "put-private put-public set-private copy-private document-public", bounds{3, 2, 1}},
 }
 
 // mixedSpace is too wide for anything but a sample.
@@ -70,7 +73,7 @@ var mixedSpace = space{
 	"mixed", []string{"", "put-guest", "enable put-private put-public+guest", "put-public enable put-private delete suspend"},
 	"enable suspend put-private put-guest put-deferred-public create delete delete@1 delete@2 delete@null purge tag tag@2 " +
 		"set-private set-public set-guest set-private@2 set-public@1 bound-set-public guest-set-public+guest copy-private copy-public " +
-		"bound-set-private bound-tag dated-set-public dated-tag guest-tag",
+		"bound-set-private bound-tag dated-set-public dated-tag guest-tag document-public digest-copy-public",
 	bounds{},
 }
 
@@ -102,14 +105,14 @@ func (c candidate) canAppend(next *step, writes history, limits bounds) bool {
 }
 
 // runCandidates runs each candidate on one of GOMAXPROCS deployments, and passes its index and outcome to report.
-func runCandidates(t *testing.T, candidates []candidate, report func(index int, result outcome)) {
+func runCandidates(t *testing.T, clusterVersion release.ClusterVersion, candidates []candidate, report func(index int, result outcome)) {
 	var startedCount atomic.Int64
 	var workers sync.WaitGroup
 	for range min(runtime.GOMAXPROCS(0), 1+len(candidates)/20) {
 		workers.Go(func() {
 			for int(startedCount.Load()) < len(candidates) {
 				synctest.Test(t, func(t *testing.T) {
-					d := startDeployment(t)
+					d := startDeploymentAt(t, clusterVersion)
 					for range historiesPerDeployment {
 						index := int(startedCount.Add(1)) - 1
 						if index >= len(candidates) {
@@ -132,42 +135,50 @@ type counterexample struct {
 	*violation
 }
 
+type searchResult struct {
+	historyCount, violationCount int
+	minimal                      []counterexample
+	needsLegacyRun               bool // As in outcome, for any history.
+}
+
 // searchSpace runs the histories of s in order of length. It extends none that violates a
 // property, and returns those counterexamples that contain no shorter one.
-func searchSpace(t *testing.T, s space) (historyCount, violationCount int, minimal []counterexample) {
+func searchSpace(t *testing.T, s space, clusterVersion release.ClusterVersion) (result searchResult) {
 	var level []candidate
 	for _, setup := range s.setups {
 		level = append(level, parseCandidate(setup))
 	}
 	for writes := parseHistory(s.writes); len(level) > 0; {
-		violations, extensions := make([]*violation, len(level)), make([][]candidate, len(level))
-		runCandidates(t, level, func(index int, result outcome) {
+		outcomes, extensions := make([]outcome, len(level)), make([][]candidate, len(level))
+		runCandidates(t, clusterVersion, level, func(index int, result outcome) {
 			parent := level[index]
-			violations[index] = result.violation
+			outcomes[index] = outcome{violation: result.violation, needsLegacyRun: result.needsLegacyRun}
 			for _, next := range result.nextSteps {
 				if result.violation == nil && parent.canAppend(next, writes, s.bounds) {
 					extensions[index] = append(extensions[index], candidate{parent.setup, append(slices.Clip(parent.steps), next)})
 				}
 			}
 		})
-		for index, found := range violations {
+		for index, history := range outcomes {
+			result.needsLegacyRun = result.needsLegacyRun || history.needsLegacyRun
+			found := history.violation
 			if found == nil {
 				continue
 			}
-			violationCount++
-			if !slices.ContainsFunc(minimal, func(c counterexample) bool {
+			result.violationCount++
+			if !slices.ContainsFunc(result.minimal, func(c counterexample) bool {
 				return c.property == found.property && level[index].steps.hasSubsequence(c.steps)
 			}) {
-				minimal = append(minimal, counterexample{level[index], found})
+				result.minimal = append(result.minimal, counterexample{level[index], found})
 			}
 		}
-		historyCount, level = historyCount+len(level), slices.Concat(extensions...)
+		result.historyCount, level = result.historyCount+len(level), slices.Concat(extensions...)
 		if *sampleSize > 0 && len(level) > *sampleSize {
 			rand.Shuffle(len(level), reflect.Swapper(level))
 			level = level[:*sampleSize]
 		}
 	}
-	return historyCount, violationCount, minimal
+	return result
 }
 
 func TestMain(m *testing.M) {
@@ -183,10 +194,16 @@ func TestSearch(t *testing.T) {
 	}
 	for _, s := range searched {
 		t.Run(s.name, func(t *testing.T) {
-			historyCount, violationCount, minimal := searchSpace(t, s)
-			t.Logf("%d histories, %d violations, %d minimal", historyCount, violationCount, len(minimal))
-			for _, c := range minimal[:min(len(minimal), *printedCount)] {
-				t.Errorf("%q violates %s: %s", c.candidate, c.property, c.detail)
+			runSearch := func(clusterVersion release.ClusterVersion) (needsLegacyRun bool) {
+				result := searchSpace(t, s, clusterVersion)
+				t.Logf("cluster version %d: %d histories, %d violations, %d minimal", clusterVersion, result.historyCount, result.violationCount, len(result.minimal))
+				for _, c := range result.minimal[:min(len(result.minimal), *printedCount)] {
+					t.Errorf("%q violates %s under cluster version %d: %s", c.candidate, c.property, clusterVersion, c.detail)
+				}
+				return result.needsLegacyRun
+			}
+			if runSearch(release.MaxClusterVersion) {
+				runSearch(release.VersionKeyUnits)
 			}
 		})
 	}

@@ -39,10 +39,14 @@ const (
 // A body's size is its base size plus the label of its write.
 const (
 	labelName        = "label"
+	digestHeader     = "x-amz-meta-md5" // Its value is the label of the upload.
 	labelLimit       = 1 << 10
 	deferredBodySize = 8 << 10          // It does not travel with its first offer.
 	chunkedBodySize  = object.ChunkSize // It does not travel with a pull either.
 )
+
+const publicACLDocument = `<AccessControlPolicy><AccessControlList><Grant><Grantee><URI>http://acs.amazonaws.com/groups/global/AllUsers</URI></Grantee>
+<Permission>READ</Permission></Grant></AccessControlList></AccessControlPolicy>`
 
 func getBodyLabel(size int) int { return size % labelLimit }
 
@@ -58,6 +62,8 @@ type step struct {
 	isBound       bool // If-Match with the ETag that the primary shows.
 	isDated       bool // With isBound: If-Unmodified-Since with the date that the primary shows, instead of If-Match.
 	replacesTags  bool // Of a self-copy.
+	copiesDigest  bool // A self-copy restates the digest header that the primary shows.
+	isDocument    bool // An ACL edit has its grants in the body.
 	// position selects the primary's nth newest version, or the sender's nth message. Zero stands for no version ID.
 	position      int
 	isFromPrimary bool
@@ -109,6 +115,7 @@ func defineSteps() history {
 		addStep(step{action: actionCopy, acl: grants, isBound: true}, "bound-copy-%s", grants)
 		addStep(step{action: actionCopy, acl: grants, isBound: true, isDated: true}, "dated-copy-%s", grants)
 		addStep(step{action: actionCopy, acl: grants, isBound: true, isDated: true, replacesTags: true}, "dated-tagging-copy-%s", grants)
+		addStep(step{action: actionCopy, acl: grants, copiesDigest: true}, "digest-copy-%s", grants)
 		addStep(step{action: actionSetACL, acl: grants}, "set-%s", grants)
 		addStep(step{action: actionSetACL, acl: grants, isBound: true}, "bound-set-%s", grants)
 		addStep(step{action: actionSetACL, acl: grants, isBound: true, isDated: true}, "dated-set-%s", grants)
@@ -123,6 +130,7 @@ func defineSteps() history {
 		addStep(step{action: actionDeliver, position: position}, "to-primary@%d", position)
 		addStep(step{action: actionDeliver, position: position, isFromPrimary: true}, "to-standby@%d", position)
 	}
+	addStep(step{action: actionSetACL, acl: aclPublic, isDocument: true}, "document-public")
 	addStep(step{action: actionSetTags, isBound: true}, "bound-tag")
 	addStep(step{action: actionSetTags, isBound: true, isDated: true}, "dated-tag")
 	addStep(step{action: actionSetTags, user: guestName}, "guest-tag")
@@ -197,7 +205,10 @@ func (s *step) makeRequest(label int, guest object.UserID) *s3client.Request {
 		request.Body = fmt.Appendf(nil, "<Tagging><TagSet><Tag><Key>%s</Key><Value>%d</Value></Tag></TagSet></Tagging>", labelName, label)
 		return request
 	case actionSetACL:
-		request.Query = "acl="
+		if request.Query = "acl="; s.isDocument {
+			request.Body = []byte(publicACLDocument)
+			return request
+		}
 	case actionCopy:
 		addHeader("x-amz-copy-source", bucketName+"/"+keyName)
 		addHeader("x-amz-metadata-directive", "REPLACE")
@@ -208,6 +219,7 @@ func (s *step) makeRequest(label int, guest object.UserID) *s3client.Request {
 		}
 	default:
 		request.Body = make([]byte, s.baseSize+label)
+		addHeader(digestHeader, strconv.Itoa(label))
 	}
 	if s.isConditional {
 		addHeader("if-none-match", "*")

@@ -27,15 +27,18 @@ func TestFormerGranteeCannotPublish(t *testing.T) {
 			user.requireStatus(owner.findPrimary(), s3client.Request{Method: http.MethodPut, Key: key, Query: query, Headers: headers}, http.StatusOK, "a PUT of "+key)
 		}
 		expectedStatuses := map[string]int{"overwritten": http.StatusForbidden, "revoked": http.StatusForbidden, "unchanged": http.StatusOK}
+		guestGrant := s3client.Header{Name: "x-amz-grant-full-control", Value: "id=" + string(guestID)}
+		put(owner, "private", "", guestGrant)
 		for key := range expectedStatuses {
-			put(owner, key, "", s3client.Header{Name: "x-amz-grant-full-control", Value: "id=" + string(guestID)})
+			put(owner, key, "", guestGrant, s3client.Header{Name: "x-amz-grant-read", Value: "uri=http://acs.amazonaws.com/groups/global/AllUsers"})
 		}
 		require.NoError(t, owner.waitForStatus(chaos.CheckDrained))
 		heal := owner.cutRoutes(isBetweenClusters)
 		put(owner, "overwritten", "")
 		put(owner, "revoked", "acl=", s3client.Header{Name: "x-amz-acl", Value: "private"})
 		require.Value(owner.operator.Failover(owner.t.Context(), topology.ClusterB))
-		for key := range expectedStatuses {
+		owner.requireRefusal(guest, s3client.Request{Method: http.MethodPut, Key: "private", Query: "acl=", Headers: []s3client.Header{publicACLHeader}})
+		for key := range expectedStatuses { // These edits add no grant, but would undo the unshipped changes.
 			put(guest, key, "acl=", s3client.Header{Name: "x-amz-acl", Value: "public-read"})
 		}
 		heal()

@@ -148,30 +148,14 @@ func TestSelfCopyOfANullVersionBeneathAMarkerFailsIfItsPullReplacesIt(t *testing
 	})
 }
 
-// mc restores a version with REPLACE and that version's own headers.
-func TestSelfCopyThatRestatesTheMetadataRestoresItsVersion(t *testing.T) {
-	runVersionTest(t, func(f versionFixture) {
-		f.enableVersioning()
-		author := s3client.Header{Name: "x-amz-meta-author", Value: "alice"}
-		source := "versionId=" + string(f.sendPut("photo", "", []byte("source"), author).Header.Peek("x-amz-version-id"))
-		f.runFailback(func(topology.Site) { f.putResource("photo", "", "unshipped") }, func(b topology.Site) {
-			f.requireStatus(b, s3client.Request{Method: http.MethodPut, Key: "photo", Headers: makeSelfCopyHeaders("photo", source, author)}, http.StatusOK, "the self-copy")
-		})
-		var violation error
-		if body := string(f.requireStatus(topology.ClusterB, s3client.Request{Method: http.MethodGet, Key: "photo"}, http.StatusOK, "the read").Body); body != "source" {
-			violation = fmt.Errorf("the current version has the body %q, expected that of the restored version", body)
-		}
-		knownbug.ExpectFailure(f.t, "client6-01", violation)
-	})
-}
-
 func TestHeaderEditThatRemovesExpiresStaysBeneathAnUnshippedUpload(t *testing.T) {
 	runVersionTest(t, func(f versionFixture) {
 		f.enableVersioning()
 		expires := s3client.Header{Name: "expires", Value: "Thu, 01 Jan 2037 00:00:00 GMT"}
 		source := "versionId=" + string(f.sendPut("photo", "", []byte("source"), expires).Header.Peek("x-amz-version-id"))
 		f.runFailback(func(topology.Site) { f.putResource("photo", "", "unshipped") }, func(b topology.Site) {
-			f.requireStatus(b, s3client.Request{Method: http.MethodPut, Key: "photo", Headers: makeSelfCopyHeaders("photo", source)}, http.StatusOK, "the self-copy")
+			f.requireRefusal(f.bucketFixture, s3client.Request{Method: http.MethodPut, Key: "photo", Headers: makeSelfCopyHeaders("photo", source)}) // mc's restoration drops Expires too.
+			f.requireStatus(b, s3client.Request{Method: http.MethodPut, Key: "photo", Headers: makeSelfCopyHeaders("photo", "")}, http.StatusOK, "the self-copy without a version ID")
 		})
 		f.requireBodies(topology.ClusterB, map[string]string{"photo": "unshipped"})
 	})

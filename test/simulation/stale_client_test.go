@@ -12,19 +12,6 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-// "s3cmd modify" copies the object onto itself, and then writes back the ACL that it read before.
-func TestHeaderEditOfS3cmdPublishesNoUnshippedUpload(t *testing.T) {
-	runVersionTest(t, func(f versionFixture) {
-		f.putWithACL(topology.ClusterA, s3client.Request{Key: "photo"}, "public-read")
-		f.runFailback(func(topology.Site) { f.putResource("photo", "", "private") }, func(b topology.Site) {
-			headers := []s3client.Header{{Name: "x-amz-copy-source", Value: "simulation/photo"}, {Name: "x-amz-metadata-directive", Value: "REPLACE"}}
-			f.requireStatus(b, s3client.Request{Method: http.MethodPut, Key: "photo", Headers: headers}, http.StatusOK, "the copy")
-			f.putWithACL(b, s3client.Request{Key: "photo", Query: "acl="}, "public-read")
-		})
-		knownbug.ExpectFailure(f.t, "client5-02", f.otherUser.checkStatusAfterDrain("photo", http.StatusForbidden))
-	})
-}
-
 // "restic prune" deletes the packs to which no listed index refers.
 func TestGarbageCollectionKeepsTheTargetOfAnUnshippedReference(t *testing.T) {
 	runVersionTest(t, func(f versionFixture) {
@@ -68,32 +55,5 @@ func TestListedSizeMatchesALaterDownload(t *testing.T) {
 			violation = fmt.Errorf("the download has %d bytes, and a listing after the last write gave %s", len(download.Body), listedSize)
 		}
 		knownbug.ExpectFailure(f.t, "client6-05", violation)
-	})
-}
-
-// "rclone touch" copies the object onto itself with a new time and with the checksum that it read.
-func TestTimeEditOfRcloneKeepsTheChecksumOfAnUnshippedUpload(t *testing.T) {
-	const checksumHeader = "x-amz-meta-md5chksum"
-	runVersionTest(t, func(f versionFixture) {
-		putContent := func(site topology.Site, content string) {
-			f.putWithACL(site, s3client.Request{Key: "video", Body: []byte(content), Headers: []s3client.Header{{Name: checksumHeader, Value: content}}}, "private")
-		}
-		readChecksum := func() string {
-			return string(f.requireStatus(topology.ClusterB, s3client.Request{Method: http.MethodGet, Key: "video"}, http.StatusOK, "a read").Header.Peek(checksumHeader))
-		}
-		putContent(topology.ClusterA, "old")
-		f.runFailback(func(a topology.Site) { putContent(a, "new") }, func(b topology.Site) {
-			f.putWithACL(b, s3client.Request{Key: "video", Headers: []s3client.Header{
-				{Name: "x-amz-copy-source", Value: "simulation/video"},
-				{Name: "x-amz-metadata-directive", Value: "REPLACE"},
-				{Name: "x-amz-meta-mtime", Value: "1"},
-				{Name: checksumHeader, Value: readChecksum()},
-			}}, "private")
-		})
-		var violation error
-		if checksum := readChecksum(); checksum != "new" {
-			violation = fmt.Errorf("the drained upload has the checksum %q, expected %q", checksum, "new")
-		}
-		knownbug.ExpectFailure(f.t, "client6-06", violation)
 	})
 }

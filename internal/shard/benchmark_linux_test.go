@@ -32,6 +32,7 @@ var (
 	testChangeRate  = flag.Float64("change-rate", 25_000, "changes a second in a benchmark")
 	testMemoryBytes = flag.Int("memory-bytes", 0, "rowstore.Options.MemoryBytes in a benchmark")
 	testDirectory   = flag.String("store-directory", "", "directory that keeps a benchmark's store for further runs with the same -record-count")
+	testHoldEpoch   = flag.Uint("hold-epoch", 0, "1 makes a benchmark's writes and merges hold the content that they remove")
 	testIsUncached  = flag.Bool("uncached", false, "evict the index from the page cache ten times a second in a benchmark")
 )
 
@@ -175,7 +176,7 @@ func (n *testNode) encodeCommand(command Command, bodyCount int) multiraft.Comma
 
 func (n *testNode) makeWrites(count int) (commands []multiraft.Command) {
 	for range count {
-		write := Write{Epoch: 2, Time: 1 << 40, Record: n.makeRecord(), Registers: object.TagsRegister}
+		write := Write{Epoch: 2, Time: 1 << 40, Record: n.makeRecord(), Registers: object.TagsRegister, HoldEpoch: object.Epoch(*testHoldEpoch)}
 		write.Request = RequestID{Node: topology.NodeID(1 + n.random.IntN(20)), Session: 1 << 63, Sequence: n.sequence, OldestPending: n.sequence}
 		write.Key, write.Operation = n.drawChange()
 		bodyCount := 0
@@ -189,7 +190,7 @@ func (n *testNode) makeWrites(count int) (commands []multiraft.Command) {
 
 // makeMerge draws fewer hot keys than makeWrites, because a backlog lists each object once.
 func (n *testNode) makeMerge(count int) []multiraft.Command {
-	merge := &Merge{Epoch: 1, Offers: make([]Offer, count)}
+	merge := &Merge{Epoch: 1, Offers: make([]Offer, count), HoldEpoch: object.Epoch(*testHoldEpoch)}
 	for index := range merge.Offers {
 		key, operation := n.drawChange()
 		if n.random.IntN(100) < 60 {
@@ -202,7 +203,7 @@ func (n *testNode) makeMerge(count int) []multiraft.Command {
 
 // makeArchiveMerge is makeMerge for a backlog that changes old objects, drawn uniformly, in place of hot ones.
 func (n *testNode) makeArchiveMerge(count int) []multiraft.Command {
-	merge := &Merge{Epoch: 1, Offers: make([]Offer, count)}
+	merge := &Merge{Epoch: 1, Offers: make([]Offer, count), HoldEpoch: object.Epoch(*testHoldEpoch)}
 	for index := range merge.Offers {
 		key := makeTestKey(n.random.Uint64())
 		if n.random.IntN(100) < 23 {

@@ -146,7 +146,12 @@ var mc = client{
 
 func (s *session) runRestic(arguments ...string) {
 	s.t.Helper()
-	s.runProgram([]string{"RESTIC_REPOSITORY=s3:" + s.endpoint + "/" + s.bucket, "RESTIC_PASSWORD=test"}, "restic", arguments...)
+	_, err := s.tryRestic(arguments...)
+	s.requireNoError(err)
+}
+
+func (s *session) tryRestic(arguments ...string) (string, error) {
+	return s.tryProgram([]string{"RESTIC_REPOSITORY=s3:" + s.endpoint + "/" + s.bucket, "RESTIC_PASSWORD=test"}, "restic", arguments...)
 }
 
 var restic = client{

@@ -7,6 +7,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"maps"
@@ -64,10 +65,17 @@ func (s *session) requireNoError(err error) {
 	}
 }
 
-// runProgram returns the standard output of a client. The client inherits none
-// of the user's settings, so it can reach only the test's deployment.
+// runProgram is tryProgram for a client that must succeed.
 func (s *session) runProgram(environment []string, program string, arguments ...string) string {
 	s.t.Helper()
+	output, err := s.tryProgram(environment, program, arguments...)
+	s.requireNoError(err)
+	return output
+}
+
+// tryProgram returns the standard output of a client. The client inherits none
+// of the user's settings, so it can reach only the test's deployment.
+func (s *session) tryProgram(environment []string, program string, arguments ...string) (string, error) {
 	ctx, cancel := context.WithTimeout(s.t.Context(), testcluster.Timeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, program, arguments...)
@@ -78,9 +86,9 @@ func (s *session) runProgram(environment []string, program string, arguments ...
 	command.Stderr = &diagnostics
 	output, err := command.Output()
 	if err != nil {
-		s.t.Fatalf("%s %q: %v\n%s%s", program, arguments, err, &diagnostics, output)
+		return "", fmt.Errorf("%s %q: %w\n%s%s", program, arguments, err, &diagnostics, output)
 	}
-	return string(output)
+	return string(output), nil
 }
 
 func (s *session) expectSubstring(output, expected string) {

@@ -13,9 +13,17 @@ import (
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/testutil/require"
+	"github.com/epochstore/epochstore/internal/tools/chaos"
 	"github.com/epochstore/epochstore/internal/tools/s3client"
 	"github.com/epochstore/epochstore/internal/topology"
 )
+
+// endHoldPeriod advances every clock until a delete is no longer held. The drain's copies and its list of keys remain.
+func (f *erasureFixture) endHoldPeriod() {
+	require.NoError(f.t, f.waitForStatus(chaos.CheckDrained))
+	runWithClockOffset(f.machines, control.HoldDuration)
+	f.createClients(control.HoldDuration)
+}
 
 // loseRetainedPack leaves cluster a with a pack that nothing can heal, and whose manifest names a deleted object.
 func (f *erasureFixture) loseRetainedPack() {
@@ -27,6 +35,7 @@ func (f *erasureFixture) loseRetainedPack() {
 	f.putObject("superseded", 0)
 	heal()
 	require.NoError(f.t, f.waitUntilReplicated())
+	f.endHoldPeriod()
 	f.runCompact()
 	for _, m := range f.listMachines(topology.ClusterA) {
 		for _, path := range m.listFragmentFiles() {
@@ -114,6 +123,7 @@ func TestCompactErasesNamesThatNoDrainListed(t *testing.T) {
 		require.Value(f.operator.Failover(f.t.Context(), topology.ClusterB))
 		heal()
 		require.NoError(f.t, f.waitUntilReplicated())
+		f.endHoldPeriod()
 		f.sendRequest(topology.ClusterB, s3client.Request{Method: http.MethodDelete, Key: shipped.name})
 		f.traceObject(shipped, true)
 		f.runCompact()

@@ -43,12 +43,16 @@ func startErasureFixture(t *testing.T) *erasureFixture {
 	d := startDeployment(t, layout{nodeCount: 3, shardCount: 1, repairDelay: control.DefaultRepairDelay})
 	d.newDriver(drawBodySize)
 	f := &erasureFixture{deployment: d, clients: map[topology.Site]*s3client.Client{}, traces: map[string][]byte{}}
-	for _, site := range topology.Clusters {
-		client, err := s3client.New(d.config.GetEndpoints(site)[0], d.makeWorkloadOptions("", nil).Client)
-		require.NoError(t, err)
-		f.clients[site] = client
-	}
+	f.createClients(0)
 	return f
+}
+
+func (f *erasureFixture) createClients(clockOffset time.Duration) {
+	options := f.makeWorkloadOptions("", nil).Client
+	options.ClockOffset = clockOffset
+	for _, site := range topology.Clusters {
+		f.clients[site] = require.Value(s3client.New(f.config.GetEndpoints(site)[0], options))
+	}
 }
 
 func (f *erasureFixture) sendRequest(site topology.Site, request s3client.Request) []byte {

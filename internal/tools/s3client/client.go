@@ -36,6 +36,7 @@ type Options struct {
 	Timeout     time.Duration // Of one request, including the connection setup.
 	Dial        DialFunc      // Defaults to the operating system's TCP.
 	TLS         *tls.Config   // For https endpoints; nil uses the system roots.
+	ClockOffset time.Duration // Added to the time of each signature.
 }
 
 // Client sends path-style requests to one endpoint. It is safe for concurrent
@@ -87,7 +88,7 @@ func (c *Client) Do(request *Request, response *Response) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrNotSent, err)
 	}
-	if err := conn.exchange(request, response, now, now.Add(c.options.Timeout)); err != nil {
+	if err := conn.exchange(request, response, now.Add(c.options.ClockOffset), now.Add(c.options.Timeout)); err != nil {
 		_ = conn.Close()
 		// The other connections to a failed server are broken too.
 		c.CloseIdleConnections()

@@ -62,6 +62,7 @@ type Client struct {
 	writesInFlight      atomic.Int64
 	forwardingHoldCount atomic.Int64
 	clockSample         atomic.Pointer[clockSample]
+	clockReference      atomic.Pointer[clockReference]
 
 	listeners    []func(*control.Configuration) // Guarded by adoptLock.
 	applied      atomic.Pointer[control.Configuration]
@@ -170,6 +171,7 @@ func (c *Client) Start(replicas LocalReplicas) {
 	transport.HandleJSON(c.transport, methodAllowStaleReads, transport.AccessOperator, c.handleAllowStaleReads)
 	transport.HandleJSON(c.transport, methodHoldUploads, transport.AccessOperator, c.handleHoldUploads)
 	transport.HandleJSON(c.transport, methodReadClock, transport.AccessNodes, c.handleReadClock)
+	transport.HandleJSON(c.transport, methodReadClockReference, transport.AccessNodes, c.handleReadClockReference)
 	transport.HandleJSON(c.transport, methodGetForkState, transport.AccessOperator, c.handleGetForkState)
 	transport.HandleJSON(c.transport, methodExchangeVoterMarks, transport.AccessNodes, c.handleExchangeVoterMarks)
 	transport.HandleJSON(c.transport, methodPermitBootstrap, transport.AccessAll, c.handlePermitBootstrap)

@@ -32,6 +32,9 @@ const (
 	methodExchangeVoterMarks // It needs release.VersionKeyUnits.
 )
 
+// methodReadClockReference is a method of every node. It needs release.VersionSettledKeys.
+const methodReadClockReference transport.Method = 230
+
 // readRequest asks for a linearizable read. One with a Report renews a lease.
 type readRequest struct {
 	Revision uint64      `json:"revision"` // Of the sender's Configuration.

@@ -172,6 +172,7 @@ func (s *Server) handleSubmit(ctx context.Context, _ topology.NodeID, request co
 	if err := s.checkVersionSupport(control.GetState(group).Configuration, request.GetRaisedVersion()); err != nil {
 		return nil, err
 	}
+	request.Time = s.client.correctTime(request.Time).UTC() // It dates epochs, and the submitter's clock may be wrong.
 	leaveWindow, err := s.proposals.admitSubmission(ctx, &request)
 	if err != nil {
 		return nil, control.ErrNotLeader // A refusal would be final, but an earlier leader may have logged the request.

@@ -14,6 +14,8 @@ While the body of a later upload is missing, the peer holds back a tag edit, whi
 
 **Why it is open.** No fix was built. One order must give way: either the tag edit reaches content that its author may have replaced, or the revocation waits for a body. Both are worse.
 
+The [access ceiling](access-ceiling.md) applies the held-back tag edit to authorization, but changes nothing that a read shows. Deferring the revocation too would make the ceiling its only copy on that cluster.
+
 **The checker is less strict.** So that the seeded runs do not fail now and then, it accepts a read that shows an ACL edit without that cluster's earlier edits of tags or headers, or without the edit's own headers or grants.
 The edits must be from a drain after a forced failover, or of unknown outcome after one. The read must show the content of an earlier epoch and no grant, must not be final, and a later upload must have begun.
 A HEAD or GET does not show the grants, and passes on the other conditions. A review found a first form of this exception too wide, and the last three conditions are its result.

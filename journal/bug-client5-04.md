@@ -1,11 +1,10 @@
 # client5-04: an edit of a replaced version overtakes the upload that replaced it
 
 - Class: SECURITY
-- State: open
+- State: fixed
 - Found by: an independent test of the clients
-- Test: `TestPeerShowsNoEditFromAfterAVersionsReplacement` (internal/tools/keysearch)
-- Cost: none
-- Known issue: If a version is replaced by a large upload and then tagged or granted by its ID, the other cluster shows it as current with that edit until the upload arrives. A policy that allows reads of the current version by a tag can then serve a version that the primary never served, after a failover until the old primary returns.
+- Test: `TestPeerShowsNoEditFromAfterAVersionsReplacement`, `TestCeilingOutlastsAFailoverAndEndsWithALocalEdit` and the property `access` of `TestSearch` (test/keysearch)
+- Cost: a grant or a tag that shortly preceded a large overwrite also counts on the other cluster only when that body arrives
 
 A policy allowed anonymous reads of the current version if it had the tag `scan=clean`. A large upload replaced an untagged version, which then got that tag by its ID.
 The primary never served it. The standby did so until the large body arrived, and after a failover for the whole outage. A grant by version ID did the same.
@@ -22,3 +21,5 @@ But a tag, or an ACL that also grants, can be a revocation, and the pending offe
 
 Undoing a revocation is worse than showing early a version that its owner has chosen to share, so the change was reverted.
 It also left a version that is uploaded, replaced and edited while an earlier backlog ships: if that waited for its replacement, a key whose every version is edited would never ship.
+
+**Fix.** From cluster version 4 the edit still merges at once, but the [access ceiling](access-ceiling.md) keeps it from permitting a read of the current version. Reads by version ID see it, as on the primary.

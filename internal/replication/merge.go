@@ -70,6 +70,7 @@ func (w *worker) decodeMerge(payload []byte) (*shard.Merge, []byte, error) {
 	merge.Time = min(merge.Time, w.options.Server.ReadClock().Time) // One wrong clock must not date an object far ahead.
 	merge.HasUnits = merge.HasUnits || w.hasUnits()
 	w.setHoldRule(merge)
+	merge.StoresCeilings = merge.StoresCeilings || w.hasCeilings()
 	return merge, data, merge.ValidateUnits()
 }
 
@@ -165,14 +166,14 @@ func (w *worker) filterOffers(batch *receivedBatch, data []byte, hasPlaceholder 
 		offer.HasBody = offer.HasBody && shortage == segmentlog.ShortageNone // The reserve is for deletes and edits.
 		// A complete offer from the current epoch almost always wins.
 		if content := &offer.Record.Content; content.Version.Epoch < epoch || !offer.HasBody && !content.Deleted {
-			effect, err := w.Shard.EvaluateOffer(batch.merge, offer)
+			effect, needsWrite, err := w.Shard.EvaluateSingleOffer(batch.merge, offer)
 			if err != nil {
 				return err
 			}
-			if effect.Changed != 0 && !content.Deleted && !admitsEdit(shortage, offer) {
-				effect.Outcome, effect.Changed = shard.OutcomeNeedContent, 0 // The sender defers the object.
+			if needsWrite && !content.Deleted && !admitsEdit(shortage, offer) {
+				effect.Outcome, needsWrite = shard.OutcomeNeedContent, false // The sender defers the object.
 			}
-			if batch.outcomes[index] = byte(effect.Outcome); effect.Changed == 0 {
+			if batch.outcomes[index] = byte(effect.Outcome); !needsWrite {
 				if effect.Outcome != shard.OutcomeNeedContent {
 					w.counters.offersSuperseded.Add(1)
 				}

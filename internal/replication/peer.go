@@ -12,6 +12,7 @@ import (
 	"github.com/epochstore/epochstore/internal/base/wait"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
@@ -83,7 +84,17 @@ func (w *worker) encodeMerge(merge *shard.Merge, bodies ...[]byte) []byte {
 	if merge.HasUnits = w.hasUnits(); !merge.HasUnits {
 		merge.Units = nil
 	}
+	if merge.StoresCeilings = w.hasCeilings(); !merge.StoresCeilings {
+		for index := range merge.Units {
+			merge.Units[index].OmittedCurrent = nil
+		}
+	}
 	return shard.EncodeCommand(merge, bodies...)
+}
+
+// hasCeilings reports whether every node runs release.VersionSettledKeys.
+func (s *Service) hasCeilings() bool {
+	return s.options.GetConfiguration().ClusterVersion >= release.VersionSettledKeys
 }
 
 // sendOffers makes r offer records to the peer, and returns the outcome of each.

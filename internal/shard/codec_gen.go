@@ -4013,8 +4013,8 @@ func (z *MarkForCopy) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Merge) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendUint32(o, uint32(z.Epoch))
 	o = msgp.AppendUint64(o, z.Revision)
 	o = msgp.AppendUint64(o, z.SenderIncarnation)
@@ -4041,6 +4041,7 @@ func (z *Merge) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsPull)
 	o = msgp.AppendUint32(o, uint32(z.HoldEpoch))
 	o = msgp.AppendBool(o, z.IsCompleteCopy)
+	o = msgp.AppendBool(o, z.StoresCeilings)
 	return
 }
 
@@ -4191,6 +4192,14 @@ func (z *Merge) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.StoresCeilings, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StoresCeilings")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4213,7 +4222,7 @@ func (z *Merge) Msgsize() (s int) {
 	for za0002 := range z.Units {
 		s += z.Units[za0002].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.Uint32Size + msgp.BoolSize
+	s += msgp.BoolSize + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -7151,8 +7160,8 @@ func (z *SweepStep) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Unit) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendInt(o, z.Start)
 	o = msgp.AppendInt(o, z.End)
 	o, err = z.Floor.MarshalMsg(o)
@@ -7161,6 +7170,15 @@ func (z *Unit) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.OmitsEdits)
+	if z.OmittedCurrent == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.OmittedCurrent.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "OmittedCurrent")
+			return
+		}
+	}
 	return
 }
 
@@ -7205,6 +7223,25 @@ func (z *Unit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.OmittedCurrent = nil
+		} else {
+			if z.OmittedCurrent == nil {
+				z.OmittedCurrent = new(Offer)
+			}
+			bts, err = z.OmittedCurrent.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OmittedCurrent")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7220,6 +7257,11 @@ func (z *Unit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Unit) Msgsize() (s int) {
 	s = 1 + msgp.IntSize + msgp.IntSize + z.Floor.Msgsize() + msgp.BoolSize
+	if z.OmittedCurrent == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.OmittedCurrent.Msgsize()
+	}
 	return
 }
 
@@ -8121,6 +8163,218 @@ func (z WriteStatus) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *accessCeiling) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Limits)))
+	for za0001 := range z.Limits {
+		o, err = z.Limits[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Limits", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Awaited)))
+	for za0002 := range z.Awaited {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Awaited[za0002].Key.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Awaited", za0002, "Key")
+			return
+		}
+		o, err = z.Awaited[za0002].Version.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Awaited", za0002, "Version")
+			return
+		}
+	}
+	o = msgp.AppendUint64(o, z.SenderIncarnation)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *accessCeiling) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Limits")
+			return
+		}
+		if zb0002 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Limits) >= int(zb0002) {
+			z.Limits = (z.Limits)[:zb0002]
+		} else {
+			z.Limits = make([]ceilingLimit, zb0002)
+		}
+		for za0001 := range z.Limits {
+			bts, err = z.Limits[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Limits", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Awaited")
+			return
+		}
+		if zb0003 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Awaited) >= int(zb0003) {
+			z.Awaited = (z.Awaited)[:zb0003]
+		} else {
+			z.Awaited = make([]awaitedChange, zb0003)
+		}
+		for za0002 := range z.Awaited {
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Awaited", za0002)
+				return
+			}
+			for zb0004 > 0 {
+				bts, err = z.Awaited[za0002].Key.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Awaited", za0002, "Key")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				bts, err = z.Awaited[za0002].Version.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Awaited", za0002, "Version")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SenderIncarnation, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SenderIncarnation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *accessCeiling) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Limits {
+		s += z.Limits[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Awaited {
+		s += 1 + z.Awaited[za0002].Key.Msgsize() + z.Awaited[za0002].Version.Msgsize()
+	}
+	s += msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *awaitedChange) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Key.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Key")
+		return
+	}
+	o, err = z.Version.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Version")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *awaitedChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Key.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Version.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *awaitedChange) Msgsize() (s int) {
+	s = 1 + z.Key.Msgsize() + z.Version.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *blobState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 6
@@ -8210,6 +8464,89 @@ func (z *blobState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *blobState) Msgsize() (s int) {
 	s = 1 + z.Anchor.Msgsize() + msgp.Uint32Size + msgp.Uint32Size + msgp.Int64Size + msgp.BoolSize + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ceilingLimit) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o, err = z.Access.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Access")
+		return
+	}
+	o, err = z.Until.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Until")
+		return
+	}
+	o = msgp.AppendBool(o, z.ReplacesNull)
+	o, err = z.Version.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Version")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ceilingLimit) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Access.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Access")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Until.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Until")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ReplacesNull, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReplacesNull")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Version.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ceilingLimit) Msgsize() (s int) {
+	s = 1 + z.Access.Msgsize() + z.Until.Msgsize() + msgp.BoolSize + z.Version.Msgsize()
 	return
 }
 
@@ -9886,8 +10223,8 @@ func (z *sessionResult) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 22
-	o = append(o, 0xdc, 0x0, 0x16)
+	// array header, size 23
+	o = append(o, 0xdc, 0x0, 0x17)
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Version")
@@ -9971,6 +10308,7 @@ func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendInt64(o, z.CeilingCount)
 	return
 }
 
@@ -10350,6 +10688,14 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.CeilingCount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CeilingCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -10376,6 +10722,7 @@ func (z *state) Msgsize() (s int) {
 	for za0003 := range z.Holds {
 		s += z.Holds[za0003].Msgsize()
 	}
+	s += msgp.Int64Size
 	return
 }
 

@@ -13,6 +13,7 @@ const (
 	prefixPurgeHistory     = 'P' // 64 or 16 bits of a prefix's hash -> purgeSlot
 	prefixState            = 'S' // -> state
 	prefixBucketUsage      = 'U' // bucket -> BucketUsage
+	prefixCeiling          = 'a' // bucket, name -> accessCeiling
 	prefixReferencedBlob   = 'b' // blob -> blobState
 	prefixChunk            = 'c' // blob, index -> the chunk as the body
 	prefixDirty            = 'd' // position -> a queue's page of DirtyEntry

@@ -31,11 +31,13 @@ type Merge struct {
 	HoldEpoch object.Epoch
 	// IsCompleteCopy says that the offers may include delete markers of any age, so that none is held.
 	IsCompleteCopy bool
+	// StoresCeilings makes an offer that waits for a body update the accessCeiling of its object.
+	StoresCeilings bool
 }
 
 // GetClusterVersion implements release.VersionedCommand.
 func (m *Merge) GetClusterVersion() release.ClusterVersion {
-	if m.HoldEpoch != 0 {
+	if m.HoldEpoch != 0 || m.StoresCeilings {
 		return release.VersionSettledKeys
 	}
 	if m.HasUnits || len(m.Units) > 0 {
@@ -202,6 +204,9 @@ func (m *Merge) apply(tx *transaction) (any, error) {
 		}
 		if err == nil {
 			err = tx.settleChanges(m.Offers[index].Key.GetObjectKey(), tx.buffers.keyChanges)
+		}
+		if err == nil {
+			err = m.storeOfferCeiling(tx, index, outcomes[index])
 		}
 		if index++; err != nil {
 			return nil, err

@@ -34,6 +34,8 @@ type Shard struct {
 	buffers  buffers
 
 	published atomic.Pointer[state] // Immutable; never ahead of the table.
+	// stateBeforeCeiling is the value of published when an accessCeiling was last stored.
+	stateBeforeCeiling atomic.Pointer[state]
 	// deferredFloors holds, per priority, a position below which no deferred
 	// entry exists, so that a search skips the rows already deleted.
 	deferredFloors [PriorityCount]atomic.Uint64

@@ -50,6 +50,8 @@ type state struct {
 
 	Holds []Hold // In the order of their epochs.
 
+	CeilingCount int64 // The number of objects with an accessCeiling.
+
 	prefixes prefixSummary `msg:"-"` // It rarely changes, so it has a row of its own.
 }
 

@@ -64,6 +64,9 @@ func (c *CollectTombstones) apply(tx *transaction) (any, error) {
 		if c.mustWaitFor(state, &entry, row) {
 			break
 		}
+		if err := tx.collectCeiling(entry.Key); err != nil { // The tombstone may be its only evidence that a change has merged.
+			return nil, err
+		}
 		if !c.isDateAhead(state, &row.Record) {
 			if err := tx.collectTombstone(row, c); err != nil {
 				return nil, err

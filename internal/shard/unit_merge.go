@@ -88,7 +88,7 @@ func (p *unitPlan) findHighestMissing(end object.Version) int {
 
 // needsPlan reports false if unit has one offer, which nothing can delay but its own body.
 func (m *Merge) needsPlan(current *state, unit Unit) bool {
-	return unit.End != unit.Start+1 || !unit.IsComplete() || m.IsPull || current.PendingCount > 0
+	return unit.End != unit.Start+1 || !unit.IsComplete() || unit.OmittedCurrent != nil || m.IsPull || current.PendingCount > 0
 }
 
 // planUnit decides which offers of unit merge now.
@@ -247,7 +247,10 @@ func (p *unitPlan) findCopy(edit object.KeyEdit) int {
 func (s *Shard) EvaluateUnit(merge *Merge, unit Unit) (effects []OfferEffect, needsWrite bool, err error) {
 	if !merge.needsPlan(s.published.Load(), unit) {
 		effect, err := s.EvaluateOffer(merge, &merge.Offers[unit.Start])
-		return []OfferEffect{effect}, effect.Changed != 0, err
+		if needsWrite = effect.Changed != 0; err == nil && !needsWrite {
+			needsWrite, err = s.needsCeilingWrite(merge, &merge.Offers[unit.Start], effect)
+		}
+		return []OfferEffect{effect}, needsWrite, err
 	}
 	source, release, err := s.openSnapshot()
 	if err != nil {
@@ -258,7 +261,11 @@ func (s *Shard) EvaluateUnit(merge *Merge, unit Unit) (effects []OfferEffect, ne
 		return nil, false, err
 	}
 	pending, err := merge.planPending(source.view, unit, effects)
-	return effects, pending != nil || slices.ContainsFunc(effects, func(effect OfferEffect) bool { return effect.Changed != 0 }), err
+	needsWrite = pending != nil || slices.ContainsFunc(effects, func(effect OfferEffect) bool { return effect.Changed != 0 })
+	if err == nil && !needsWrite {
+		needsWrite, err = merge.changesCeiling(s, source, unit, effects)
+	}
+	return effects, needsWrite, err
 }
 
 // mergeUnit sets outcomes, which has one element per offer of unit.
@@ -273,6 +280,10 @@ func (m *Merge) mergeUnit(tx *transaction, unit Unit, outcomes []Outcome) error 
 	}
 	effects, err := m.planUnit(tx.Shard, tx.getCursorSource(), unit)
 	if len(effects) == 0 {
+		return err
+	}
+	ceiling, err := m.beginCeiling(tx.Shard, tx.getCursorSource(), unit, effects)
+	if err != nil {
 		return err
 	}
 	for _, isVersion := range [...]bool{false, true} { // Key edits come first.
@@ -294,7 +305,10 @@ func (m *Merge) mergeUnit(tx *transaction, unit Unit, outcomes []Outcome) error 
 	if err := m.storePending(tx, unit, effects); err != nil {
 		return err
 	}
-	return tx.settleChanges(offers[0].Key.GetObjectKey(), tx.buffers.keyChanges)
+	if err := tx.settleChanges(offers[0].Key.GetObjectKey(), tx.buffers.keyChanges); err != nil {
+		return err
+	}
+	return tx.storeCeiling(ceiling)
 }
 
 // mergeInheritedRegisters merges a deferred offer without its edited registers, if it is the key edit of a self-copy. The rest of

@@ -23,6 +23,8 @@ type Unit struct {
 	// Floor is the key of the lowest version that the sender has read, or zero if it has none beneath that.
 	Floor      object.Key
 	OmitsEdits bool // The sender may have further key edits.
+	// OmittedCurrent is the sender's current version, without its parts and headers, if the unit omits it as later content. It never merges.
+	OmittedCurrent *Offer
 }
 
 // IsComplete reports whether no limit has cut the unit short.
@@ -102,9 +104,13 @@ func (u *UnitSource) AppendUnit(merge *Merge, query UnitQuery) error {
 	if err != nil {
 		return err
 	}
+	omitted, err := r.findOmittedCurrent(u.source)
+	if err != nil {
+		return err
+	}
 	start := len(merge.Offers)
 	merge.Offers = append(merge.Offers, r.offers...)
-	merge.Units = append(merge.Units, Unit{Start: start, End: len(merge.Offers), Floor: floor, OmitsEdits: lastEdit != object.Key{}})
+	merge.Units = append(merge.Units, Unit{Start: start, End: len(merge.Offers), Floor: floor, OmitsEdits: lastEdit != object.Key{}, OmittedCurrent: omitted})
 	return nil
 }
 

@@ -35,6 +35,7 @@ type execution struct {
 	canPull        bool
 	hasLinkEvent   bool
 	firstDelivered *message
+	denials        map[denial]int // The number of writes at each.
 }
 
 // outcome is the result of an execution.
@@ -47,7 +48,7 @@ type outcome struct {
 
 // startExecution runs setup in a new bucket, and ships it.
 func (d *deployment) startExecution(setup history, isTracing bool) *execution {
-	e := &execution{deployment: d, checker: checker{received: map[receipt]bool{}}, isTracing: isTracing}
+	e := &execution{deployment: d, checker: checker{received: map[receipt]bool{}}, isTracing: isTracing, denials: map[denial]int{}}
 	d.control.replaceBucket()
 	for _, s := range setup {
 		e.runStep(s)
@@ -83,6 +84,7 @@ func (e *execution) finishReplication() {
 	e.recoverSettings()
 	e.drainBacklogs()
 	e.checkConvergence()
+	e.checkNoAccessLimit()
 	if e.collectTombstones() {
 		e.checkConvergence()
 	}
@@ -193,6 +195,7 @@ func (e *execution) observeCluster(site topology.Site) {
 	versions := e.readVersions(site)
 	e.logTrace("    %s holds %v", site, versions)
 	e.checkCluster(site, versions)
+	e.checkAccess(site)
 }
 
 func (e *execution) logTrace(format string, arguments ...any) {

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/tools/s3client"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -49,15 +48,13 @@ func TestPeerShowsNoEditFromAfterAVersionsReplacement(t *testing.T) {
 		"intermediate version": {"enable | put-deferred-private send put-private put-chunked-private set-public@2 to-standby@1", 0},
 	} {
 		t.Run(name, func(t *testing.T) {
-			var violation error
 			synctest.Test(t, func(t *testing.T) {
 				e := startUndrainedHistory(t, test.history, test.allowedLabel)
-				if e.getAnonymousStatus() == http.StatusOK {
-					violation = fmt.Errorf("cluster B serves the current version of %v, but cluster A never had a public one", e.readVersions(topology.ClusterB))
+				if status := e.getAnonymousStatus(); status != http.StatusForbidden {
+					t.Errorf("cluster B has status %d for the current version of %v, but cluster A never had a public one", status, e.readVersions(topology.ClusterB))
 				}
 				e.finishReplication()
 			})
-			knownbug.ExpectFailure(t, "client5-04", violation)
 		})
 	}
 }

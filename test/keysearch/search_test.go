@@ -64,6 +64,7 @@ var spaces = []space{
 	{"copy-grantees", []string{"enable put-guest"}, "set-guest copy-guest guest-set-public+guest", bounds{3, 2, 2}},
 	{"bound-grantees", []string{"put-guest"}, "put-public+guest bound-set-guest guest-set-public+guest", bounds{3, 2, 2}},
 	{"bound-copies", []string{"enable put-public+guest"}, "copy-private copy-public+guest bound-copy-public dated-copy-public", bounds{2, 1, 2}},
+	{"ceilings", []string{"put-public", "enable put-private", "put-private enable put-public suspend"}, "put-chunked-private put-chunked-public put-deferred-public delete@1 set-private set-public set-public@2 tag tag@2 copy-public", bounds{2, 2, 1}},
 	{"null-removals", []string{"enable put-private suspend"}, "put-deferred-private delete@null copy-public", bounds{4, 3, 1}},
 	{"resets", []string{"put-public", "enable put-public", "put-public suspend"}, "put-private put-public set-private copy-private document-public", bounds{3, 2, 1}},
 }

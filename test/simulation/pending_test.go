@@ -1,13 +1,11 @@
 package simulation
 
 import (
-	"errors"
 	"net/http"
 	"testing"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/tools/chaos"
 	"github.com/epochstore/epochstore/internal/tools/s3client"
@@ -48,7 +46,7 @@ func TestIncompletePullAppliesRevocationAndConditions(t *testing.T) {
 	})
 }
 
-// Neither body can arrive, because the link fails as soon as a pull has brought its record.
+// The link fails as soon as a read has the awaited status, so no body can arrive before the first 200.
 func TestLaterPublicUploadDoesNotPublishRevokedContent(t *testing.T) {
 	runBucketTest(t, func(owner bucketFixture) {
 		otherUser, _ := owner.createUser("stranger")
@@ -77,10 +75,8 @@ func TestLaterPublicUploadDoesNotPublishRevokedContent(t *testing.T) {
 		require.Value(owner.operator.Failover(owner.t.Context(), topology.ClusterA))
 		owner.sendPut("photo", "", make([]byte, 16*object.ChunkSize), publicACLHeader)
 		readUntilStatus(http.StatusOK)
-		var violation error
 		if string(response.Body) == "revoked" {
-			violation = errors.New("cluster b serves the content that it has denied")
+			owner.t.Error("cluster b serves the content that it has denied")
 		}
-		knownbug.ExpectFailure(owner.t, "fix34-02", violation)
 	})
 }

@@ -70,14 +70,22 @@ func (s *Server) handleReadObject(request Request) error {
 	if err != nil {
 		return err
 	}
+	ceiling, err := request.Shard.FindCeiling(input.Key)
+	if err != nil {
+		return err
+	}
 	record, body, packed, err := request.Shard.LocateObject(input.Key, buffer[:], func(record *object.Record, isPacked bool) bool {
 		return record.Content.Size <= input.MaxBodySize || isPacked && input.MaxBodySize > 0
 	})
 	if err != nil {
 		return err
 	}
+	limits, err := ceiling.ListLimits(record)
+	if err != nil {
+		return err
+	}
 	header := codec.Encode(&ObjectReply{
-		Revision: request.Shard.GetRevision(), Record: record, Packed: packed,
+		Revision: request.Shard.GetRevision(), Record: record, Packed: packed, AccessLimits: limits,
 		Pull: request.pull, Pending: pending, Unpulled: request.unpulled, SettledEpoch: settledEpoch,
 	})
 	if !s.isForwarded(request.From) || record == nil && !input.Key.IsCurrentVersion() {

@@ -66,6 +66,20 @@ func (w *Write) writeEdit(tx *transaction, row *recordRow, result *WriteResult) 
 	return StatusApplied, err
 }
 
+// mergeChange returns record with change, which has the registers that w writes.
+func (w *Write) mergeChange(record, change object.Record) object.Record {
+	switch {
+	case w.Operation != OperationEdit:
+	case w.EditFlags&EditBound != 0:
+		return object.BindEdit(record, change)
+	case w.EditFlags&editBindsHeaders != 0:
+		headers := object.Record{Headers: change.Headers}
+		change.Headers = object.Headers{}
+		return object.BindEdit(object.Merge(record, change), headers)
+	}
+	return object.Merge(record, change)
+}
+
 // selectTagsBaseVersion returns object.Tags.BaseVersion for an edit that is about to write the given registers of record.
 func (w *Write) selectTagsBaseVersion(tx *transaction, record object.Record, registers object.Registers) (version object.Version) {
 	switch {

@@ -146,12 +146,7 @@ func (w *Write) writeRegisters(tx *transaction, row *recordRow, previous, change
 		return err
 	}
 
-	var record object.Record
-	if w.EditFlags&EditBound != 0 && w.Operation == OperationEdit {
-		record = object.BindEdit(row.Record, *change)
-	} else {
-		record = object.Merge(row.Record, *change)
-	}
+	record := w.mergeChange(row.Record, *change)
 	if !w.IsLegacy && registers.Has(object.HeadersRegister) {
 		if err := w.setDate(tx, &record, previous); err != nil {
 			return err

@@ -7,7 +7,7 @@ import "testing"
 func TestChaosCatchesDefectsOfEdits(t *testing.T) {
 	for name, defect := range map[string]patch{
 		"an edit of an absent key fails": {"internal/shard/edit.go", "w.EditFlags&EditAllowsAbsentKey == 0", "true"},
-		"a conditional edit is unbound":  {"internal/shard/write.go", "w.EditFlags&EditBound != 0", "false"},
+		"a conditional edit is unbound":  {"internal/shard/edit.go", "w.EditFlags&EditBound != 0", "false"},
 		"a self-copy grants again":       {"internal/object/acl.go", "len(requested) > 0 &&", "false &&"},
 		"a merge ignores dates":          {"internal/shard/merge.go", "!m.IsLegacy && offer.Key.IsObjectOrVersion()", "false"},
 		"nothing is retained":            {"internal/shard/retained.go", "if superseded == 0 {", "if true {"},

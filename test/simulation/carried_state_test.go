@@ -144,6 +144,44 @@ func (f bucketFixture) listSupersededKeys(epoch object.Epoch) (keys []string) {
 	return keys
 }
 
+// "rclone touch" copies the object onto itself with a new time and with the checksum that it read.
+func TestTimeEditOfRcloneKeepsTheChecksumOfAnUnshippedUpload(t *testing.T) {
+	const checksumHeader, timeHeader = "x-amz-meta-md5chksum", "x-amz-meta-mtime"
+	runInEachVersioning(t, func(f versionFixture, _ control.VersioningStatus) {
+		putContent := func(key, content string) {
+			f.sendPut(key, "", []byte(content), publicACLHeader, s3client.Header{Name: checksumHeader, Value: content})
+		}
+		editTime := func(key, checksum string) {
+			headers := []s3client.Header{privateACLHeader, {Name: timeHeader, Value: "1"}, {Name: checksumHeader, Value: checksum}}
+			f.sendPut(key, "", nil, makeSelfCopyHeaders(key, "", headers...)...)
+		}
+		expectedStates := map[string][3]string{ // The body, the checksum and the time.
+			"overwritten": {"new", "new", ""}, "unchanged": {"old", "old", "1"}, "other-checksum": {"new", "stated", "1"},
+		}
+		for key := range expectedStates {
+			putContent(key, "old")
+		}
+		f.runFailback(func(topology.Site) {
+			putContent("overwritten", "new")
+			putContent("other-checksum", "new")
+		}, func(topology.Site) {
+			editTime("overwritten", "old")
+			editTime("overwritten", "old")
+			editTime("unchanged", "old")
+			editTime("other-checksum", "stated")
+		})
+		for key, expected := range expectedStates {
+			for _, site := range topology.Clusters {
+				response := f.requireStatus(site, s3client.Request{Method: http.MethodGet, Key: key}, http.StatusOK, "a read")
+				if actual := [3]string{string(response.Body), string(response.Header.Peek(checksumHeader)), string(response.Header.Peek(timeHeader))}; actual != expected {
+					f.t.Errorf("on cluster %s, %s has the body, checksum and time %q, expected %q", site, key, actual, expected)
+				}
+			}
+			f.requireOtherUserStatus(key, "", http.StatusForbidden) // The revocation of the edit holds.
+		}
+	})
+}
+
 // mc restores a version with REPLACE and that version's own headers. An edit that changes nothing is the same request.
 func TestSelfCopyThatRestatesTheMetadataWaitsUntilItCanRestore(t *testing.T) {
 	runVersionTest(t, func(f versionFixture) {

@@ -61,6 +61,8 @@ func (e *exchange) parseVersions() (versions history.Versions) {
 func (e *exchange) classifyReply(kind history.Kind) history.Outcome {
 	status := e.response.Header.StatusCode()
 	switch {
+	case isBlockedByDrain(&e.response):
+		return history.Unexpected
 	case status/100 == 2 && kind == history.BatchDelete && e.response.GetErrorCode() != "":
 		return history.Unknown
 	case status/100 == 2, status == http.StatusNotModified && kind == history.Head && e.driver.options.RevalidatesDates:

@@ -17,9 +17,9 @@ func (c *Configuration) RequestStandbyReconciliation() {
 	cluster := c.Clusters[c.GetForcedCluster().GetPeer()]
 	switch {
 	case !c.HasServed:
-	case c.ClusterVersion >= release.VersionSettledKeys, c.ClusterVersion >= release.VersionKeyUnits && !cluster.Rebuilding:
+	case c.ClusterVersion >= release.VersionKeyUnits:
 		cluster.beginReconciliation(c.Pending.Epoch)
-	default:
+	case !cluster.Rebuilding: // A leader of release 1.2.0 would take a deferred reconciliation for finished, and end the rebuild with it.
 		cluster.Reconciling = true // See IsReconciliationDeferred.
 	}
 }

@@ -10,16 +10,31 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-func TestStandbyOfAnOldClusterVersionIsReconciledAfterTheUpgrade(t *testing.T) {
+// forceWithoutWatermarks returns the Configuration after a forced failover to cluster b at version.
+func forceWithoutWatermarks(version release.ClusterVersion, isStandbyRebuilding bool) *control.Configuration {
 	options := control.InitialOptions{ShardCount: 1, RootKey: control.GenerateAccessKey()}
 	for _, id := range append(append(listNodes(a, 3), listNodes(b, 3)...), listNodes(witness, 1)...) {
 		options.Nodes = append(options.Nodes, topology.Node{ID: id, PeerAddress: id.String(), FailureDomain: id.String()})
 	}
 	c := require.Value(control.NewInitialConfiguration(options))
-	c.ClusterVersion, c.HasServed = release.MinClusterVersion, true
+	c.ClusterVersion, c.HasServed, c.Clusters[a].Rebuilding = version, true, isStandbyRebuilding
 	c = require.Value(c.ForceFailover(b, c.ListNodes(b)))
 	c.RequestStandbyReconciliation()
-	c = require.Value(c.Apply(control.ActivateEpoch{Epoch: c.Pending.Epoch}, time.Now()))
+	return require.Value(c.Apply(control.ActivateEpoch{Epoch: c.Pending.Epoch}, time.Now()))
+}
+
+// A leader of release 1.2.0 ends a rebuild as soon as Reconciling is set and every shard has reached ForcedIncarnation.
+func TestRebuildIsNeverReconcilingWithoutANewIncarnation(t *testing.T) {
+	for version := release.MinClusterVersion; version <= release.MaxClusterVersion; version++ {
+		cluster := forceWithoutWatermarks(version, true).Clusters[a]
+		if isRestarted := cluster.ForcedIncarnation > 0; cluster.Reconciling != isRestarted || isRestarted != (version >= release.VersionKeyUnits) {
+			t.Errorf("at cluster version %d the cluster has Reconciling %t and ForcedIncarnation %d", version, cluster.Reconciling, cluster.ForcedIncarnation)
+		}
+	}
+}
+
+func TestStandbyOfAnOldClusterVersionIsReconciledAfterTheUpgrade(t *testing.T) {
+	c := forceWithoutWatermarks(release.MinClusterVersion, false)
 	planCommand := func() control.Command { return (&view{observation: observation{configuration: c}}).planCompleteCopy(a) }
 	if command := planCommand(); command != nil || c.CheckReconciled(a) == nil || c.Clusters[a].ForcedIncarnation != 0 {
 		t.Fatalf("at cluster version %d the plan is %+v and cluster a is %+v, expected no copy and no promotion", c.ClusterVersion, command, c.Clusters[a])

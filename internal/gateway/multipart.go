@@ -55,8 +55,12 @@ func (g *Gateway) UploadPart(ctx context.Context, bucket Bucket, name string, id
 		MD5:        stored.digests.MD5,
 		ModifiedAt: write.Time,
 	}
-	if g.control.GetConfiguration().ClusterVersion >= release.VersionKeyUnits {
+	clusterVersion := g.control.GetConfiguration().ClusterVersion
+	if clusterVersion >= release.VersionKeyUnits {
 		write.Part.HasUndrainedSource, write.Part.DatedSource = body.HasUndrainedSource, body.DatedSource
+	}
+	if clusterVersion >= release.VersionSettledKeys {
+		write.Part.SelfCopyRange = body.SelfCopyRange
 	}
 	result, err := g.commitWrite(ctx, bucket, write, &stored)
 	g.discardBlob(ctx, write.Key, &stored, err)
@@ -134,6 +138,7 @@ func (g *Gateway) publishUpload(ctx context.Context, bucket Bucket, name string,
 	content := &record.Content
 	content.Upload, content.MD5 = &id, completion.computeMD5()
 	selected := make([]UploadedPart, len(completion.Parts))
+	ranges := make([]*SelfCopyRange, len(completion.Parts))
 	hasUndrainedSource, sources := false, map[uint64]DatedSource{}
 	for index, reference := range completion.Parts {
 		position, found := slices.BinarySearchFunc(reply.Parts, reference.Number, func(stored shard.UploadedPart, number uint16) int {
@@ -149,7 +154,7 @@ func (g *Gateway) publishUpload(ctx context.Context, bucket Bucket, name string,
 		if other, found := sources[stored.DatedSource.NameHash]; found && other != stored.DatedSource {
 			return WriteResult{}, fmt.Errorf("part %d was copied after its source had changed: %w", reference.Number, ErrPreconditionFailed)
 		}
-		sources[stored.DatedSource.NameHash] = stored.DatedSource
+		sources[stored.DatedSource.NameHash], ranges[index] = stored.DatedSource, stored.SelfCopyRange
 		selected[index], hasUndrainedSource = convertPart(stored), hasUndrainedSource || stored.HasUndrainedSource
 		content.Parts, content.Size = append(content.Parts, stored.Part), content.Size+stored.Part.Size
 	}
@@ -161,7 +166,13 @@ func (g *Gateway) publishUpload(ctx context.Context, bucket Bucket, name string,
 	if condition, err = combineConditions(condition, completion.Condition); err != nil {
 		return WriteResult{}, err
 	}
-	result, err := g.commitPut(ctx, bucket, g.newPut(bucket, name, &record, condition), nil)
+	write := g.newPut(bucket, name, &record, condition)
+	var result WriteResult
+	if isContiguousSelfCopy(ranges, content.Parts) {
+		result, err = g.completeSelfCopy(ctx, bucket, write, &MultipartSelfCopy{Upload: upload, Condition: condition, ranges: ranges}, completion.RunSelfCopy)
+	} else {
+		result, err = g.commitPut(ctx, bucket, write, nil)
+	}
 	if errors.Is(err, ErrInvalidPart) { // The shard compares blobs, so the part may still have the listed ETag.
 		return WriteResult{}, errPartReplaced
 	}

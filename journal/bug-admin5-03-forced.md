@@ -16,4 +16,7 @@ During a rebuild the new incarnation restarts the copy, and the rebuild ends onl
 At a cluster version without the copy, the cluster is marked `Reconciling` with no incarnation. `status` calls it unverified, it is not promoted, and the copy starts at version 4.
 That case has only a unit test. A control leader of an earlier release clears the mark.
 
+The first version deferred the copy during a rebuild too. A leader of release 1.2.0 would have taken it for finished, and ended the unfinished rebuild with it.
+At cluster version 2 a rebuild now gets a new `Incarnation` instead (`TestRebuildRestartsAtEveryClusterVersionAndIsNeverDeferred`). The second test also passed with that branch forced on.
+
 Voters on backups that [have already served](bug-admin5-01-unseen.md) as a group count as running.

@@ -19,14 +19,21 @@ func (c *Configuration) RequestStandbyReconciliation() {
 	case !c.HasServed:
 	case c.ClusterVersion >= release.VersionKeyUnits:
 		cluster.beginReconciliation(c.Pending.Epoch)
-	case !cluster.Rebuilding: // A leader of release 1.2.0 would take a deferred reconciliation for finished, and end the rebuild with it.
+	case cluster.Rebuilding:
+		// A leader of release 1.2.0 would take a deferred reconciliation for finished, and end the rebuild with it.
+		cluster.Incarnation = cluster.getNextIncarnation(c.Pending.Epoch)
+	default:
 		cluster.Reconciling = true // See IsReconciliationDeferred.
 	}
 }
 
-// beginReconciliation uses epoch to keep the incarnation above those of a replaced control group.
+// getNextIncarnation uses epoch to keep its result above the incarnations of a replaced control group.
+func (c *Cluster) getNextIncarnation(epoch object.Epoch) uint32 {
+	return max(c.getHighestIncarnation()+1, uint32(epoch))
+}
+
 func (c *Cluster) beginReconciliation(epoch object.Epoch) {
-	c.Reconciling, c.ForcedIncarnation = true, max(c.getHighestIncarnation()+1, uint32(epoch))
+	c.Reconciling, c.ForcedIncarnation = true, c.getNextIncarnation(epoch)
 }
 
 // IsReconciliationDeferred reports whether the cluster needs a reconciliation that the cluster version

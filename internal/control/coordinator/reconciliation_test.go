@@ -24,11 +24,11 @@ func forceWithoutWatermarks(version release.ClusterVersion, isStandbyRebuilding 
 }
 
 // A leader of release 1.2.0 ends a rebuild as soon as Reconciling is set and every shard has reached ForcedIncarnation.
-func TestRebuildIsNeverReconcilingWithoutANewIncarnation(t *testing.T) {
+func TestRebuildRestartsAtEveryClusterVersionAndIsNeverDeferred(t *testing.T) {
 	for version := release.MinClusterVersion; version <= release.MaxClusterVersion; version++ {
 		cluster := forceWithoutWatermarks(version, true).Clusters[a]
-		if isRestarted := cluster.ForcedIncarnation > 0; cluster.Reconciling != isRestarted || isRestarted != (version >= release.VersionKeyUnits) {
-			t.Errorf("at cluster version %d the cluster has Reconciling %t and ForcedIncarnation %d", version, cluster.Reconciling, cluster.ForcedIncarnation)
+		if cluster.IsReconciliationDeferred() || cluster.GetShardIncarnation(0) == 1 {
+			t.Errorf("at cluster version %d the cluster is %+v, expected a copy to a new incarnation", version, cluster)
 		}
 	}
 }

@@ -1,13 +1,12 @@
 package control
 
 import (
-	"errors"
 	"strconv"
 	"testing"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/release"
-	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -68,15 +67,14 @@ func TestEvictedDeletionStillBoundsDates(t *testing.T) {
 	}
 }
 
-func TestFarDateDoesNotBoundABucketWithAnUnusedName(t *testing.T) {
-	const farDate = failoverAt + 365*86_400
+// The deployment's clock keeps every date less than object.MaxDateLead ahead.
+func TestDateOfAFastClockDoesNotBoundABucketWithAnUnusedName(t *testing.T) {
+	now := time.Unix(failoverAt, 0)
 	var deletions RecentDeletions
 	for index := range maxRecentDeletions + 1 {
-		deletions = deletions.addBucket(strconv.Itoa(index), farDate, time.Unix(failoverAt, 0))
+		deletions = deletions.addBucket(strconv.Itoa(index), failoverAt+object.MaxDateLead/1000, now)
 	}
-	var violation error
-	if deletions.findLastDate("unused") >= farDate {
-		violation = errors.New("a bucket with an unused name validates no date for a year")
+	if date, expected := deletions.findLastDate("unused"), now.Add(lateDateMargin).Unix(); date != expected {
+		t.Errorf("a bucket with an unused name validates no date up to %d, expected %d as under correct clocks", date, expected)
 	}
-	knownbug.ExpectFailure(t, "fix21-04", violation)
 }

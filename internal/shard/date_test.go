@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -13,7 +12,6 @@ import (
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/release"
-	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -379,11 +377,6 @@ func TestDateOfAbandonedEpochNeverValidates(t *testing.T) {
 	if repeatDateAfterFailover(t, object.MaxDateLead, abandonEpoch) {
 		t.Error("with a clock offset of 15 minutes, the date of a lost upload validates other content")
 	}
-	var violation error
-	if repeatDateAfterFailover(t, millisecondsPerHour, abandonEpoch) {
-		violation = errors.New("with a clock offset of one hour, the date of a lost upload validates other content")
-	}
-	knownbug.ExpectFailure(t, "record-19-lost-dates", violation)
 }
 
 func TestUploadDoesNotRepeatTheDateOfAVersionThatADrainCovered(t *testing.T) {

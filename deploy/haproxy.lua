@@ -1,16 +1,14 @@
--- The hold covers an automatic failover, and is below the 60 s after which the AWS SDKs give up on a response.
-local hold_timeout_seconds = 30
+-- The hold covers an automatic failover, and is below the 30 s after which the AWS SDK for Java gives up on a response.
+local hold_timeout_seconds = 25
 local poll_milliseconds = 100
 -- Each released request needs a TLS handshake. Thousands at once exceed "timeout connect", which marks a healthy node down.
 local release_interval_seconds = 0.002
 -- A node is frozen once its health checks have timed out for this long.
 local frozen_timeout_seconds = 5
--- These are "inter", "timeout connect", "timeout check" and "fall" of haproxy.cfg.
+-- These are "inter", "timeout check" and "fall" of haproxy.cfg.
 local check_interval_milliseconds = 250
-local connect_timeout_seconds = 1
 local check_timeout_seconds = 1
 local check_failure_limit = 2
-local uses_https = true
 
 local node_servers = {}
 
@@ -24,13 +22,18 @@ core.register_init(function()
     end
 end)
 
+-- A boolean sample is an integer, or a boolean under "tune.lua.bool-sample-conversion normal" of HAProxy 3.1.
+local function is_true(sample)
+    return sample == true or sample == 1
+end
+
 -- This is the ACL "has_primary" of haproxy.cfg.
 local function has_primary(fetches)
-    if fetches:stopping() == 0 then
+    if not is_true(fetches:stopping()) then
         return fetches:nbsrv("primary_nodes") > 0
     end
     for name in pairs(node_servers) do
-        if fetches:srv_is_up("primary/" .. name) == 1 then
+        if is_true(fetches:srv_is_up("primary/" .. name)) then
             return true
         end
     end
@@ -74,22 +77,31 @@ core.register_action("wait_for_primary", { "http-req" }, function(transaction)
     end
 end)
 
--- Returns the status line of a health check, or nil. The check does not verify the node's certificate, but requests do.
+-- Answers a request whose node has frozen or failed. The status says that it may have had an effect. For
+-- the code SlowDown, the retry quota of an AWS SDK covers 100 concurrent requests. For any other error it covers 35.
+core.register_action("report_unknown_outcome", { "tcp-res" }, function(transaction)
+    transaction:done(transaction:reply({
+        status = 504,
+        headers = { ["content-type"] = { "application/xml" }, ["x-amz-retry-after"] = { "1000" }, ["connection"] = { "close" } },
+        body = '<Error><Code>SlowDown</Code><Message>The node did not answer. The request may have had an effect.</Message></Error>',
+    }))
+end)
+
+-- Returns the status line of a health check, or nil. A node answers it without TLS, on an HTTPS port too.
 local function request_health(socket, address)
-    socket:settimeout(connect_timeout_seconds)
-    local connect = uses_https and socket.connect_ssl or socket.connect
+    socket:settimeout(check_timeout_seconds)
     local host, port = address:match("^(.*):(%d+)$")
-    if not host or not connect(socket, host, tonumber(port)) then
+    if not host or not socket:connect(host, tonumber(port)) then
         return nil
     end
-    socket:settimeout(check_timeout_seconds)
+    socket:settimeout(check_timeout_seconds) -- The response gets as long as the handshake.
     return socket:send("GET /_epochstore/health/primary HTTP/1.0\r\n\r\n") and socket:receive("*l")
 end
 
 local has_timed_out_by_server = {}
 
 -- Checks one node whenever HAProxy cannot. HAProxy ends its checks in a process that a reload has replaced. It also
--- allows a check only "inter" for the TCP and TLS handshakes, which is too short for a distant or busy node.
+-- allows a check only "inter" for the TCP handshake, which is too short for a distant node.
 local function run_health_checks(name, server)
     local failure_count, is_slow = 0, false
     local info = core.get_info()
@@ -140,7 +152,7 @@ core.register_task(function()
         for name, server in pairs(core.backends["primary"].servers) do
             local has_timed_out = has_timed_out_by_server[name]
             if has_timed_out == nil then
-                -- A timeout of the handshakes counts only once run_health_checks has confirmed it.
+                -- A timeout of the handshake counts only once run_health_checks has confirmed it.
                 has_timed_out = (server:get_stats().check_status or ""):find("L7TOUT")
             end
             timeout_seconds_by_server[name] = has_timed_out and (timeout_seconds_by_server[name] or 0) + 1 or 0

@@ -3,39 +3,29 @@
 package deploy
 
 import (
-	"bufio"
-	"crypto/tls"
 	"fmt"
-	"io"
-	"log"
 	"net"
 	"net/http"
-	"net/http/httptest"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 )
 
-// startTLSNode starts a standby that calls beforeHandshake for each connection, and beforeResponse for each request.
-func startTLSNode(t *testing.T, beforeHandshake, beforeResponse func()) *mockNode {
+// startTLSNode starts a standby that calls beforeConnection for each connection, and beforeResponse for each request.
+func startTLSNode(t *testing.T, beforeConnection, beforeResponse func()) *mockNode {
 	node := new(mockNode)
-	node.Server = httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	node.Server = startHTTPSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		beforeResponse()
 		node.ServeHTTP(writer, request)
-	}))
-	node.Config.ErrorLog = log.New(io.Discard, "", 0) // HAProxy resets the connections of its checks.
-	node.TLS = &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
-		beforeHandshake()
-		return nil, nil
-	}}
-	node.StartTLS()
+	}), func(bool) { beforeConnection() })
 	t.Cleanup(node.Close)
 	return node
 }
+
+// slowConnectReplacements give every check a TLS handshake. Its delay stands for that of a distant node's TCP handshake, which loopback lacks.
+var slowConnectReplacements = []string{"no-check-ssl", "check-ssl", "socket:connect(", "socket:connect_ssl("}
 
 // startDistantFixture has a near primary, and a standby that delays each handshake and each response while isDistant is set.
 // Each delay exceeds "inter", and their sum exceeds "timeout check".
@@ -50,7 +40,7 @@ func startDistantFixture(t *testing.T) (f reloadFixture, isDistant *atomic.Bool)
 	f.primary, f.standby = startTLSNode(t, func() {}, func() {}), startTLSNode(t, addDelay, addDelay)
 	f.primary.isPrimary.Store(true)
 	// This header distinguishes HAProxy's own checks from those of haproxy.lua.
-	f.startProcess(t, "http-check expect", "http-check send-state\n    http-check expect")
+	f.startProcess(t, append(slowConnectReplacements, "http-check expect", "http-check send-state\n    http-check expect")...)
 	return f, isDistant
 }
 
@@ -81,7 +71,7 @@ func TestDistantNodeIsDownAfterOneRefusedCheck(t *testing.T) {
 	}
 	f.primary.isPrimary.Store(true)
 	// With this limit, only the rule for a refused check can mark the distant node down.
-	f.startProcess(t, "check_failure_limit = 2", "check_failure_limit = 1000")
+	f.startProcess(t, append(slowConnectReplacements, "check_failure_limit = 2", "check_failure_limit = 1000")...)
 	requireStatus(t, sendRequest(t, f.address, "GET /photos/key", 0), http.StatusOK)
 	switchPrimary(t, f.primary, f.standby)
 	for range 2 { // HAProxy does not repeat a body of this size.
@@ -133,7 +123,7 @@ func TestRequestToNodeWithSlowHandshakesContinues(t *testing.T) {
 		}
 		return false
 	}))
-	f.startProcess(t)
+	f.startProcess(t, slowConnectReplacements...)
 	requireStatus(t, sendRequest(t, f.address, "DELETE /photos/key", 0), http.StatusOK)
 }
 
@@ -161,14 +151,14 @@ func TestHeldRequestsAreReleasedGradually(t *testing.T) {
 
 func TestNodeWithSaturatedHandshakesStaysUp(t *testing.T) {
 	t.Parallel()
-	f := reloadFixture{standby: startTLSNode(t, func() {}, func() {})}
-	f.primary = startTLSNode(t, func() { time.Sleep(3 * time.Second) }, func() {})
+	f := reloadFixture{primary: new(mockNode), standby: startTLSNode(t, func() {}, func() {})}
+	f.primary.Server = startHTTPSServer(f.primary, func(usesTLS bool) {
+		if usesTLS {
+			time.Sleep(3 * time.Second)
+		}
+	})
+	t.Cleanup(f.primary.Close)
 	f.primary.isPrimary.Store(true)
-	f.startProcess(t, "hold_timeout_seconds = 30", "hold_timeout_seconds = 5")
-	statusLine, err := bufio.NewReader(sendRequest(t, f.address, "GET /photos/key", 0)).ReadString('\n')
-	require.NoError(t, err)
-	if !strings.HasPrefix(statusLine, "HTTP/1.1 200") {
-		err = fmt.Errorf("the response starts with %q, expected status 200", statusLine)
-	}
-	knownbug.ExpectFailure(t, "client4-04-saturated", err)
+	f.startProcess(t, "hold_timeout_seconds = 25", "hold_timeout_seconds = 5")
+	requireStatus(t, sendRequest(t, f.address, "GET /photos/key", 0), http.StatusOK)
 }

@@ -31,7 +31,9 @@ type reloadFixture struct {
 
 // runReloadTest runs test with nodes that serve HTTP, and with nodes that serve HTTPS.
 func runReloadTest(t *testing.T, test func(*testing.T, reloadFixture)) {
-	for scheme, startServer := range map[string]func(http.Handler) *httptest.Server{"http": httptest.NewServer, "https": httptest.NewTLSServer} {
+	for scheme, startServer := range map[string]func(http.Handler) *httptest.Server{"http": httptest.NewServer, "https": func(handler http.Handler) *httptest.Server {
+		return startHTTPSServer(handler, func(bool) {})
+	}} {
 		t.Run(scheme, func(t *testing.T) {
 			t.Parallel()
 			f := reloadFixture{primary: new(mockNode), standby: new(mockNode)}
@@ -50,7 +52,8 @@ func runReloadTest(t *testing.T, test func(*testing.T, reloadFixture)) {
 func (f *reloadFixture) startProcess(t *testing.T, replacements ...string) {
 	var settings config.S3
 	authorityPath := filepath.Join(t.TempDir(), "ca.crt")
-	if certificate := f.primary.Certificate(); certificate != nil {
+	if f.primary.TLS != nil {
+		certificate := nodeTLS().Certificates[0].Leaf
 		settings = config.S3{CertificateFile: "node.crt", Domain: certificate.DNSNames[0]}
 		require.NoError(t, os.WriteFile(authorityPath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Raw}), 0o600))
 	}
@@ -88,6 +91,19 @@ func countHealthChecks(node *mockNode) *atomic.Int64 {
 		return false
 	}))
 	return count
+}
+
+// The replacements return what HAProxy 3.1 does under "tune.lua.bool-sample-conversion normal".
+func TestReplacedProcessReleasesHeldRequestWithBooleanSamples(t *testing.T) {
+	t.Parallel()
+	f := reloadFixture{primary: startMockNode(t, false), standby: startMockNode(t, false)}
+	f.startProcess(t, "hold_timeout_seconds = 25", "hold_timeout_seconds = 600",
+		"fetches:stopping()", "(fetches:stopping() == 1)", `fetches:srv_is_up("primary/" .. name)`, `(fetches:srv_is_up("primary/" .. name) == 1)`)
+	connection := sendRequest(t, f.address, "GET /photos/key", 0)
+	requireStatus(t, sendRequest(t, f.address, "GET /_epochstore/health/primary", 0), http.StatusServiceUnavailable) // HAProxy accepts in order.
+	f.replaceProcess(t)
+	f.standby.isPrimary.Store(true)
+	requireStatus(t, connection, http.StatusOK)
 }
 
 func TestReplacedProcessFollowsThePrimary(t *testing.T) {

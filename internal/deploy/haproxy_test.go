@@ -265,7 +265,7 @@ func TestReplacedProcessHoldsNoRequest(t *testing.T) {
 	requireStatus(t, sendRequest(t, address, "GET /photos/key", 0), http.StatusOK) // HAProxy accepts in order.
 	require.NoError(t, process.Signal(syscall.SIGUSR1))
 	time.Sleep(time.Second)
-	require.NoError(t, connection.SetDeadline(time.Now().Add(20*time.Second))) // A hold lasts 30 s.
+	require.NoError(t, connection.SetDeadline(time.Now().Add(20*time.Second))) // A hold lasts 25 s.
 	_, err = fmt.Fprint(connection, "GET /photos/key HTTP/1.1\r\nHost: ", address, "\r\n\r\n")
 	require.NoError(t, err)
 	requireStatus(t, connection, http.StatusOK)
@@ -320,6 +320,34 @@ func TestRequestToFrozenNodeEnds(t *testing.T) {
 	}
 }
 
+// HAProxy itself answers only the first request of a connection.
+func TestSignedRequestToFailedNodeGetsAThrottlingError(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []string{"close", "freeze"} {
+		t.Run(fault, func(t *testing.T) {
+			t.Parallel()
+			node, attemptCount := startMockNode(t, true), new(atomic.Int64)
+			node.intercept.Store(new(func(_ http.ResponseWriter, request *http.Request) bool {
+				if request.Method == http.MethodDelete && attemptCount.Add(1) > 0 && fault == "close" {
+					panic(http.ErrAbortHandler)
+				}
+				if fault == "freeze" && attemptCount.Load() > 0 {
+					<-request.Context().Done()
+				}
+				return false
+			}))
+			connection := sendRequest(t, startHAProxy(t, []*mockNode{node}, config.S3{}), "GET /photos/key", 0, "Authorization: signed")
+			requireStatus(t, connection, http.StatusOK)
+			_, err := fmt.Fprint(connection, "DELETE /photos/key HTTP/1.1\r\nHost: host\r\nAuthorization: signed\r\n\r\n")
+			require.NoError(t, err)
+			response, err := io.ReadAll(connection)
+			if !strings.HasPrefix(string(response), "HTTP/1.1 504") || !strings.Contains(string(response), "<Code>SlowDown</Code>") || attemptCount.Load() != 1 {
+				t.Errorf("the response is %q with error %v after %d attempts, expected 504 SlowDown after 1", response, err, attemptCount.Load())
+			}
+		})
+	}
+}
+
 func TestProxyOpensNoTunnel(t *testing.T) {
 	t.Parallel()
 	address := startHAProxy(t, []*mockNode{startMockNode(t, true)}, config.S3{})
@@ -338,12 +366,12 @@ func TestHostHeaderDoesNotSelectCertificateName(t *testing.T) {
 	t.Parallel()
 	node, authorityPath := new(mockNode), filepath.Join(t.TempDir(), "ca.crt")
 	node.isPrimary.Store(true)
-	node.Server = httptest.NewTLSServer(node)
+	node.Server = startHTTPSServer(node, func(bool) {})
 	t.Cleanup(node.Close)
-	require.NoError(t, os.WriteFile(authorityPath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: node.Certificate().Raw}), 0o600))
+	require.NoError(t, os.WriteFile(authorityPath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: nodeTLS().Certificates[0].Leaf.Raw}), 0o600))
 	// HAProxy 3.3 derives this default from a request with that Host.
 	const foreignDefault = "\n    default-server sni str(foreign.test)"
-	address := startHAProxy(t, []*mockNode{node}, config.S3{CertificateFile: "node.crt", Domain: node.Certificate().DNSNames[0]},
+	address := startHAProxy(t, []*mockNode{node}, config.S3{CertificateFile: "node.crt", Domain: nodeTLS().Certificates[0].Leaf.DNSNames[0]},
 		"@system-ca", authorityPath+foreignDefault, " ssl crt certificates/s3.crt alpn http/1.1", "")
 	requireStatus(t, sendRequest(t, address, "GET /", 0), http.StatusOK)
 }

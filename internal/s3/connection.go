@@ -83,6 +83,9 @@ func (l *clientListener) Accept() (net.Conn, error) {
 		}
 		connection := &clientConnection{Conn: accepted, set: &l.server.connections, throttle: l.server.throttle, timeout: l.server.options.ClientTimeout, epoch: l.epoch}
 		connection.isShuttingDown = &l.server.isShuttingDown
+		if l.server.options.TLSConfig != nil {
+			connection.checkHealth = l.server.checkPrimaryHealth
+		}
 		if l.server.connections.addConnection(connection, maxConnectionCount) {
 			return connection, nil
 		}
@@ -100,6 +103,7 @@ type clientConnection struct {
 	// awaitsProxy applies proxyTimeout to the current response, until isShuttingDown is set.
 	awaitsProxy    bool
 	isShuttingDown *atomic.Bool
+	checkHealth    func() error // Set on an HTTPS port, until the first Read.
 	// epoch is the listener's at the accept, and then the latest in which a probe found the connection open.
 	// A request can wait in the socket for any time, as while the process is paused, so it may date from this epoch.
 	epoch object.Epoch

@@ -221,23 +221,3 @@ func (s *Server) recordSentBytes(counters *operationCounters, line *slog.Record,
 }
 
 // answerHealthCheck serves load balancers, without authentication.
-func (r *request) answerHealthCheck(check string) error {
-	cluster := r.server.options.Node.GetSite()
-	health := r.server.control.GetConfiguration().Clusters[cluster].Health
-	switch unavailable := health.UnavailableShards; {
-	case !r.http.IsGet() && !r.http.IsHead() && !r.http.IsOptions():
-		// A 200 for CONNECT would open a tunnel through a proxy, in which the client sets X-Forwarded-For.
-		return newMethodError(r.Method)
-	case check != "live" && check != "primary" && check != "shards":
-		return s3error.New(s3error.NoSuchKey, "The health checks are %slive, %[1]sprimary and %[1]sshards.", healthPathPrefix)
-	case check == "shards" && len(unavailable) > 0:
-		// The primary check still passes, so that a load balancer keeps the other shards in service.
-		return s3error.New(s3error.ServiceUnavailable, "Shards %v of cluster %s are unavailable.", unavailable, cluster)
-	case check == "primary" && (r.server.isShuttingDown.Load() || !r.server.control.IsPrimary()):
-		return control.ErrNotPrimary
-	case check == "primary" && health.GetSymptom(r.server.options.Node) != "":
-		return s3error.New(s3error.ServiceUnavailable, "Node %s is much slower than the rest of its cluster.", r.server.options.Node)
-	}
-	r.http.SuccessString("text/plain", check+"\n")
-	return nil
-}

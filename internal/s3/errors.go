@@ -92,11 +92,15 @@ func (r *request) describeError(err error) string {
 
 func (r *request) sendError(err error) {
 	protocolError := r.convertError(r.describeDeleteMarker(err))
+	if r.isFailoverRefusal(err) {
+		protocolError = &s3error.Error{Code: s3error.SlowDown, Message: protocolError.Message}
+	}
 	r.errorCode = protocolError.Code
 	status := protocolError.Code.GetStatus()
 	r.http.SetStatusCode(status)
 	if status == fasthttp.StatusServiceUnavailable {
 		r.addHeader("Retry-After", "1")
+		r.addHeader("x-amz-retry-after", "1000") // The AWS SDKs read only this one, in milliseconds.
 	}
 	r.xml.Reset("Error")
 	r.xml.AddString("Code", string(protocolError.Code))

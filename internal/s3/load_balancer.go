@@ -43,6 +43,13 @@ func (r *request) recordLoadBalancer() {
 	}
 }
 
+// isFailoverRefusal reports whether err refuses a load balancer's request because the cluster is failing or has failed. Such a 503
+// hits all requests of a client at once. It gets the code SlowDown, for which the retry quota of an AWS SDK covers 100 requests instead of 35.
+func (r *request) isFailoverRefusal(err error) bool {
+	isRefusal := errors.Is(err, gateway.ErrNotPrimary) || errors.Is(err, gateway.ErrUnavailable)
+	return isRefusal && !errors.Is(err, gateway.ErrOutcomeUnknown) && r.hasLoadBalancerHeader(headerRepeats503)
+}
+
 // regulateRepetition adapts a 503 for err to a load balancer that repeats requests.
 func (r *request) regulateRepetition(err error) {
 	if r.http.Response.StatusCode() != fasthttp.StatusServiceUnavailable || !r.hasLoadBalancerHeader(headerRepeats503) {

@@ -16,16 +16,16 @@ import (
 
 func TestRestartDoesNotRepeatTheFailoverHoldDown(t *testing.T) {
 	runTest(t, control.InitialOptions{}, func(t *testing.T, d *deployment) {
-		d.stopNodes(listNodes(a, testNodeCount)...)
-		d.waitUntil("b is promoted", func(c *control.Configuration) bool { return c.GetPrimary() == b })
+		failOverTwice(t, d)
+		d.stopNodes(listNodes(b, testNodeCount)...)
 		time.Sleep(failoverHoldDown)
 		d.stopNodes(listNodes(witness, 1)...)
-		d.startNodes(d.initial.ListNodeIDs(a, witness)...)
-		d.waitUntil("a has drained", isDrained)
-		d.stopNodes(listNodes(b, testNodeCount)...)
+		d.startNodes(d.initial.ListNodeIDs(b, witness)...)
+		time.Sleep(5 * time.Second) // The restarted voters catch up.
+		d.stopNodes(listNodes(a, testNodeCount)...)
 		start := time.Now()
-		d.waitUntil("a is promoted", func(c *control.Configuration) bool { return c.GetPrimary() == a })
-		expectWithin(t, "the second failover", time.Since(start), 15*time.Second)
+		d.waitUntil("b is promoted", func(c *control.Configuration) bool { return c.GetPrimary() == b })
+		expectWithin(t, "the third failover", time.Since(start), 15*time.Second)
 	})
 }
 

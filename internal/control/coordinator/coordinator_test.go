@@ -175,22 +175,29 @@ func TestPendingSwitchoverAdmitsReadsUntilTheNodeIsSealed(t *testing.T) {
 	})
 }
 
+// failOverTwice makes b and then a the primary, each by an automatic failover without delay. It returns the time at which a became the primary.
+func failOverTwice(t *testing.T, d *deployment) (promotedAt time.Time) {
+	for _, failed := range []topology.Site{a, b} {
+		stoppedAt := time.Now()
+		d.stopNodes(listNodes(failed, testNodeCount)...)
+		d.waitUntil("the other cluster is the primary", func(c *control.Configuration) bool { return c.GetPrimary() == failed.GetPeer() })
+		expectWithin(t, "the automatic failover", time.Since(stoppedAt), 15*time.Second)
+		promotedAt = time.Now()
+		d.startNodes(listNodes(failed, testNodeCount)...)
+		expectRefusal(t, d.getNode(failed, 0))
+		d.waitUntil("the epoch is drained", isDrained)
+	}
+	return promotedAt
+}
+
 func TestAutomaticFailoverDoesNotFlap(t *testing.T) {
 	runTest(t, control.InitialOptions{}, func(t *testing.T, d *deployment) {
-		start := time.Now()
+		start := failOverTwice(t, d)
 		d.stopNodes(listNodes(a, testNodeCount)...)
-		d.waitUntil("b is the primary", func(c *control.Configuration) bool { return c.GetPrimary() == b })
-		expectWithin(t, "the automatic failover", time.Since(start), 15*time.Second)
-
-		start = time.Now()
-		d.startNodes(listNodes(a, testNodeCount)...)
-		expectRefusal(t, d.getNode(a, 0))
-		d.waitUntil("epoch 1 is drained", isDrained)
-		d.stopNodes(listNodes(b, testNodeCount)...)
 		time.Sleep(failoverHoldDown / 2)
-		d.waitUntil("a is the primary", func(c *control.Configuration) bool { return c.GetPrimary() == a })
+		d.waitUntil("b is the primary", func(c *control.Configuration) bool { return c.GetPrimary() == b })
 		if elapsed := time.Since(start); elapsed < failoverHoldDown {
-			t.Errorf("the second automatic failover came after %v", elapsed)
+			t.Errorf("the third automatic failover came after %v", elapsed)
 		}
 	})
 }

@@ -16,7 +16,8 @@ const (
 	// shardOutageRoundCount is how long one shard must be out of service before a failover.
 	// The other shards serve meanwhile, so it allows for the restart of two nodes.
 	shardOutageRoundCount = int(10 * time.Second / planInterval)
-	// failoverHoldDown is the least time between two automatic failovers.
+	// failoverHoldDown is how long a third automatic failover waits for the second, if that came within this time of the first.
+	// The second does not wait, because clients would run out of retries.
 	failoverHoldDown = time.Minute
 )
 
@@ -97,10 +98,20 @@ func (d *failureDetector) isFailoverDue(v *view) bool {
 		d.outageRounds = 0
 	}
 	hasFailed := d.outageRounds >= outageRoundCount || min(d.standbyRounds, slices.Max(d.silentRounds[primary])) >= shardOutageRoundCount
+	return hasFailed && !v.isFailoverHeldDown()
+}
+
+// isFailoverHeldDown reports whether the primary role is flapping between the clusters.
+func (v *view) isFailoverHeldDown() bool {
+	epochs := v.configuration.Epochs
+	if len(epochs) < 2 {
+		return false
+	}
+	previous, active := epochs[len(epochs)-2], epochs[len(epochs)-1]
+	areBothAutomatic := previous.Reason == control.ReasonAutomatic && active.Reason == control.ReasonAutomatic
 	// A node that has started or returned since the activation can tell the epoch's age only from the wall clock.
-	active := c.Epochs[len(c.Epochs)-1]
-	isHeldDown := active.Reason == control.ReasonAutomatic && max(v.now.Sub(v.phaseSince), v.wallTime.Sub(active.ActivatedAt)) < failoverHoldDown
-	return hasFailed && !isHeldDown
+	activeAge := max(v.now.Sub(v.phaseSince), v.wallTime.Sub(active.ActivatedAt))
+	return areBothAutomatic && active.ActivatedAt.Sub(previous.ActivatedAt) < failoverHoldDown && activeAge < failoverHoldDown
 }
 
 // listUnavailableShards keeps the silent shards that an earlier leader has recorded.

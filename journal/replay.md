@@ -1,0 +1,28 @@
+# A CI result that repeats
+
+## Problem
+
+Three of five submissions failed a CI that had just passed on the same commit. A seed fixed the faults and the requests, but not the order of goroutines or the nodes' random numbers,
+so each run of CI was a new search with about 1,000 chances to find a rare bug. The property tests drew new inputs too.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Inject a random source into the nodes | Not built. Raft and Pebble draw their own, and the order of goroutines, `select` and maps would remain |
+| An overlay on the runtime, with `cryptotest.SetGlobalRandom` and a collecting goroutine in each seeded test (commit 64c2604) | 28 of 28 seeds repeated their logs. It covered only the seeded tests, and the scenario tests and Raft tests had failed CI too |
+| The same overlay, with the seeding and the collections moved into `synctest.Test` | Chosen. No test changes, so it covers any package. Every test of the simulation repeated its logs |
+
+The overlay's main edits came from that commit's trial and error: maps whose keys are addresses share one hash, the scavenger never wakes, and the global run queue yields one goroutine at a time.
+
+## What was new, and what failed
+
+- A collection runs when the bubble is idle and has allocated 384 MiB. Virtual time was no usable trigger, because tests sleep for milliseconds or for days.
+- `t.Parallel` does nothing, and random numbers outside a bubble are seeded too. Otherwise the order of a table's subtests decides which one pays for lazy initialization, which shifts its random numbers.
+- Each process has its own temporary directory, because a name that is taken costs `os.MkdirTemp` another number.
+- A map table of 32,768 slots, as in that commit, overflowed a 16-bit field in four tests with large maps. 8,192 is the largest size that does not.
+
+## Decision
+
+The gate replays, and `.ci/run search` looks for new failures on the ordinary runtime. The README's test command stays on the ordinary runtime, because the overlay is tied to one release of Go.
+A replayed test does not depend on its speed, so it runs at the lowest priority beside the tests on real processes, which mostly wait. That overlap is most of the saving in time.

@@ -1,0 +1,43 @@
+"""Uploads from 64 threads that share one boto3 client, until standard input ends.
+
+Prints the epoch of a response whenever it is the first of that epoch. Exits with status 1 if boto3 has raised any error.
+"""
+
+import os
+import sys
+import threading
+import time
+
+import boto3
+from botocore.config import Config
+
+THREAD_COUNT = 64
+BODY = b"x" * 150_000
+
+client = boto3.client("s3", endpoint_url=os.environ["AWS_ENDPOINT_URL"], config=Config(max_pool_connections=THREAD_COUNT))
+stopped, epochs, errors, durations = threading.Event(), {}, [], []
+
+
+def upload_objects(index):
+    # The threads are spread over a second. That is less than HAProxy needs to mark a frozen node down, so each sends it a request.
+    while not stopped.wait((index / THREAD_COUNT - time.monotonic()) % 1):
+        start = time.monotonic()
+        try:
+            epoch = client.put_object(Bucket="uploads", Key=str(index), Body=BODY)["ResponseMetadata"]["HTTPHeaders"]["x-epochstore-epoch"]
+            if epoch not in epochs and epochs.setdefault(epoch, index) == index:
+                print(epoch, flush=True)
+        except Exception as error:
+            errors.append(error)
+        durations.append(time.monotonic() - start)
+
+
+client.create_bucket(Bucket="uploads")
+threads = [threading.Thread(target=upload_objects, args=(index,)) for index in range(THREAD_COUNT)]
+for thread in threads:
+    thread.start()
+sys.stdin.read()
+stopped.set()
+for thread in threads:
+    thread.join()
+print(f"{len(errors)} of {len(durations)} uploads failed, and the slowest took {max(durations):.1f} s.", *errors[:5], sep="\n", file=sys.stderr)
+sys.exit(1 if errors else 0)

@@ -59,33 +59,38 @@ func isDeleteMarker(record *object.Record) bool {
 	return record.IsVisible() && record.Content.Flags.IsDeleteMarker()
 }
 
-// holdReplaced holds what the replacement of row by record removes or hides. Purged content is never held,
-// because row.Record includes the prefix tombstones. It may set row.IsRetained, so that the retained row gets the body.
-func (tx *transaction) holdReplaced(row *recordRow, record *object.Record) error {
-	if tx.hold.epoch == 0 || !row.key.IsObjectOrVersion() {
-		return nil
+// holdOrReleaseContent disposes of the content that row is giving up. Purged content is never held, because row.Record includes the prefix tombstones.
+func (tx *transaction) holdOrReleaseContent(row *recordRow) error {
+	isFromBeforeFailover := row.Record.HasContent() && row.Record.Content.GetOrigin().Epoch <= tx.hold.epoch
+	if tx.hold.epoch == 0 || !isFromBeforeFailover || !row.key.IsObjectOrVersion() {
+		return tx.releaseContent(row)
 	}
-	previous := &row.Record
-	isReplaced := record.Content.Version != previous.Content.Version
-	if isReplaced && previous.HasContent() && previous.Content.GetOrigin().Epoch <= tx.hold.epoch {
-		if err := tx.holdRecord(row.key, previous); err != nil {
-			return err
-		}
-		row.IsRetained = true
+	retained, err := tx.loadRetained(makeRetainedKey(row.key, row.storedVersion))
+	if err != nil {
+		return err
 	}
-	isNewMarker := isDeleteMarker(record) && (isReplaced || !isDeleteMarker(previous))
-	if isNewMarker && !tx.hold.skipsMarkers {
-		return tx.holdRecord(row.key, record)
+	if retained.OwnsBody { // A repair has brought back content of which there is a copy.
+		return tx.releaseContent(row)
 	}
-	return nil
+	retained.OwnsBody, retained.body, row.IsRetained = true, row.body, false
+	return tx.storeHeld(retained, &row.Record)
 }
 
-// holdRecord stores a held copy of record, which has the given key, unless there is one. A restored object is private, so the copy has no grants.
-func (tx *transaction) holdRecord(key object.Key, record *object.Record) error {
-	retained, err := tx.loadRetained(makeRetainedKey(key, record.Content.Version))
+// holdMarker holds record, which is about to replace that of row, if it is a new delete marker.
+func (tx *transaction) holdMarker(row *recordRow, record *object.Record) error {
+	isStored := isDeleteMarker(&row.Record) && row.Record.Content.Version == record.Content.Version
+	if tx.hold.epoch == 0 || tx.hold.skipsMarkers || !isDeleteMarker(record) || isStored || !row.key.IsObjectOrVersion() {
+		return nil
+	}
+	retained, err := tx.loadRetained(makeRetainedKey(row.key, record.Content.Version))
 	if err != nil || retained.Held != nil {
 		return err
 	}
+	return tx.storeHeld(retained, record)
+}
+
+// storeHeld stores retained with a held copy of record. A restored object is private, so the copy has no grants.
+func (tx *transaction) storeHeld(retained *retainedRow, record *object.Record) error {
 	index, found := tx.state.searchHolds(tx.hold.epoch)
 	if !found {
 		tx.state.Holds = slices.Insert(tx.state.Holds, index, Hold{Epoch: tx.hold.epoch})

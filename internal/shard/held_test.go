@@ -168,3 +168,20 @@ func TestEvictionFollowsTheOrderOfRemovalsAndReleasesBlobs(t *testing.T) {
 		t.Errorf("the holds are %+v with %d unreferenced blobs, expected %+v and 1", holds, len(blobs), expected)
 	}
 }
+
+func TestContentThatARepairBroughtBackIsHeldOnce(t *testing.T) {
+	link := newTestLink(t)
+	link.a.put(testKey, "photo")
+	repair := link.a.readOffer(testKey)
+	link.a.shipKey(testKey)
+	link.b.removeWithHold(testKey, VersioningOff)
+	link.finishMaintenance()
+	repair.merge.RestoreMissing = true
+	repair.deliver()
+	if record, _ := link.b.read(testKey); record == nil || !record.HasContent() {
+		t.Fatalf("the repair left the record %+v, expected the content", record)
+	}
+	link.b.removeWithHold(testKey, VersioningOff)
+	link.b.requireHeld("photo")
+	link.b.requireHeldUsage(BucketUsage{Objects: 1, Bytes: int64(len("photo"))})
+}

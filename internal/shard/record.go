@@ -87,15 +87,15 @@ func (tx *transaction) writeRecord(row *recordRow, record object.Record, time in
 	return tx.replaceRecord(row, &record, rowstore.Body{})
 }
 
-// replaceRecord stores record in row. If that changes the content, it releases
+// replaceRecord stores record in row. If that changes the content, it holds or releases
 // the previous content's blobs, and body becomes the inline body.
 func (tx *transaction) replaceRecord(row *recordRow, record *object.Record, body rowstore.Body) error {
-	if err := tx.holdReplaced(row, record); err != nil {
+	if err := tx.holdMarker(row, record); err != nil {
 		return err
 	}
 	if record.Content.Version != row.storedVersion {
 		tx.watches.recordReplacement(row.key, &row.Record)
-		if err := tx.releaseContent(row); err != nil {
+		if err := tx.holdOrReleaseContent(row); err != nil {
 			return err
 		}
 		row.body = body

@@ -225,7 +225,10 @@ func (a ACL) raiseBase(other ACL, boundContent Version) ACL {
 	}
 	delegation := *a.Delegation
 	a.Delegation = &delegation
-	if isInChain := other.Version.Epoch == a.Version.Epoch && other.Version.After(delegation.Found) && other.Origin == (Version{}); isInChain {
+	isInChain := other.Version.Epoch == a.Version.Epoch && other.Version.After(delegation.Found) && other.Origin == (Version{})
+	// This implies isInChain unless Found is malformed. Beneath itself, such an edit would double the depth in each merge.
+	isSameEdit := other.Version == a.Version && other.Delegation != nil
+	if isInChain || isSameEdit {
 		if other.Delegation == nil {
 			return a
 		}

@@ -3,6 +3,7 @@ package shard
 import (
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/tinylib/msgp/msgp"
@@ -53,11 +54,11 @@ func fillRandomly(random *rand.Rand, value reflect.Value, pointerDepth int) {
 
 func TestEveryValidatedCommandApplies(t *testing.T) {
 	refusalCount, appliedKinds := 0, map[commandKind]bool{}
+	constructors := slices.DeleteFunc(slices.Clone(commandConstructors[:]), func(constructor func() Command) bool { return constructor == nil })
 	for seed := range uint64(20) {
 		random, replica := rand.New(rand.NewPCG(seed, 0)), newTestReplica(t, topology.ClusterA)
 		for range 2000 {
-			kind := max(1, random.IntN(len(commandConstructors)+8)-8) // A third are Writes.
-			command := commandConstructors[kind]()
+			command := constructors[max(0, random.IntN(len(constructors)+9)-9)]() // The first is Write, which gets ten shares.
 			fillRandomly(random, reflect.ValueOf(command).Elem(), 0)
 			data := EncodeCommand(command, make([]byte, random.IntN(4)))
 			if ValidateCommand(data, release.MaxClusterVersion) != nil {
@@ -68,8 +69,8 @@ func TestEveryValidatedCommandApplies(t *testing.T) {
 			appliedKinds[command.getKind()] = true
 		}
 	}
-	if refusalCount == 0 || len(appliedKinds) != len(commandConstructors)-1 {
-		t.Errorf("%d commands were refused and %d kinds applied, expected some and %d", refusalCount, len(appliedKinds), len(commandConstructors)-1)
+	if refusalCount == 0 || len(appliedKinds) != len(constructors) {
+		t.Errorf("%d commands were refused and %d kinds applied, expected some and %d", refusalCount, len(appliedKinds), len(constructors))
 	}
 }
 

@@ -40,7 +40,7 @@ Six histories of those samples violate the older properties `pull` and `privacy`
 
 | Example | Effect |
 |---|---|
-| `enable put-private \| failover delete@1 put-deferred-public send put-chunked-private failover pull set-public` | The shared version had been removed, and is served by its ID until that removal merges. Not fixed |
-| `put-private enable put-public suspend \| put-deferred-public to-standby@1 put-chunked-private set-private failover to-primary@1 set-public put-deferred-public` | The grant reaches the other cluster's record before the upload that followed it. The checker reads that record; in this history the ceiling refuses the read |
+| `enable put-private \| failover delete@1 put-deferred-public send put-chunked-private failover pull set-public` | The shared version had been removed, and was served by its ID, because the pending tombstone took the grant. Fixed: a pending removal now permits nothing |
+| `put-private enable put-public suspend \| put-deferred-public to-standby@1 put-chunked-private set-private failover to-primary@1 set-public put-deferred-public` | The grant reaches the other cluster's record before the upload that followed it. The checker reads that record; in all three such histories the ceiling refuses the read |
 
 **[ci-18](bug-ci-18.md) stays open.** The ceiling makes the held-back tag edit count for authorization, but a read still shows the ACL without it.

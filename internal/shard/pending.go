@@ -215,10 +215,15 @@ func (s *Shard) findPendingRecord(key object.Key, mustBeEnforced bool) (*object.
 		return nil, err
 	}
 	record, err := selectPendingRecord(source.view, plan, key)
-	if err == nil && record != nil && record.HasContent() {
-		err = plan.deriveKeyEdits(source.view, record)
+	if record == nil || err != nil {
+		return record, err
 	}
-	return record, err
+	if record.HasContent() {
+		return record, plan.deriveKeyEdits(source.view, record)
+	}
+	// A tombstone keeps the edits that follow it, but they must permit no access to the content that it removes.
+	record.ACL.Grants, record.Tags.Values, record.Tags.Alternatives = nil, nil, nil
+	return record, nil
 }
 
 // findPending is FindPending without the effect of key edits, for callers that need only the content.

@@ -116,6 +116,7 @@ var regressions = map[string]string{
 	"a grantee relies on a grant that a copy with a date condition loses": "enable put-public | failover copy-private failover dated-copy-guest guest-set-public+guest",
 	"a pending upload denies the copy of a self-copy":                     "enable put-public | failover copy-public copy-public put-chunked-private failover pull",
 	"a pending self-copy denies the copy of a self-copy":                  "enable put-public | failover copy-public pull tag failover pull copy-public failover set-private@1 delete@1 copy-public failover put-deferred-private pull",
+	"a grant on a pending removal publishes the removed version":          "enable put-private | failover delete@1 put-deferred-public send put-chunked-private failover pull set-public",
 	"a snapshot counts as the authority of a grantee":                     "enable put-guest | failover put-guest failover set-guest pull guest-set-public+guest put-deferred-public",
 }
 

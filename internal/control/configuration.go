@@ -98,6 +98,8 @@ type Configuration struct {
 	// the membership with which this generation started.
 	Voters        []topology.NodeID `json:"voters"`
 	InitialVoters []topology.NodeID `json:"initial_voters"`
+	// IsWitnessWeighted is that of the multiraft.VoterSet of Voters. InitialVoters have one vote each.
+	IsWitnessWeighted bool `json:"is_witness_weighted,omitempty"`
 	// DepartingVoters are no longer in Voters, but may still be in the Raft group.
 	DepartingVoters []topology.NodeID `json:"departing_voters,omitempty"`
 

@@ -49,7 +49,7 @@ func (c *Configuration) ForceFailoverAfter(generation uint32, cluster topology.S
 		next.MergedRevisions = c.getHistory()
 	}
 	next.Voters = placement.ChooseVoters(available, c.Voters, cluster)
-	next.InitialVoters, next.DepartingVoters = next.Voters, nil
+	next.InitialVoters, next.DepartingVoters, next.IsWitnessWeighted = next.Voters, nil, false
 	return next, nil
 }
 

@@ -25,6 +25,16 @@ func (c *Configuration) GetControlGroup() multiraft.GroupID {
 	return multiraft.ControlGroup + multiraft.GroupID(c.GetGeneration())
 }
 
+// GetVoterSet returns the desired voters of the control group, with their weights.
+func (c *Configuration) GetVoterSet() multiraft.VoterSet {
+	return multiraft.VoterSet{Nodes: c.Voters, IsWitnessWeighted: c.IsWitnessWeighted}
+}
+
+// HasControlQuorum reports whether the members of nodes that are in Voters have a majority of the votes.
+func (c *Configuration) HasControlQuorum(nodes []topology.NodeID) bool {
+	return c.GetVoterSet().HasQuorum(func(voter topology.NodeID) bool { return slices.Contains(nodes, voter) })
+}
+
 // ListPossibleVoters returns the nodes that may lead the control group.
 func (c *Configuration) ListPossibleVoters() []topology.NodeID {
 	return slices.Concat(c.Voters, c.DepartingVoters)
@@ -39,7 +49,9 @@ func (c *Configuration) ListAssignments(node topology.NodeID) []multiraft.Assign
 		if index := slices.IndexFunc(voters, func(voter topology.NodeID) bool { return voter.GetSite() == c.GetPrimary() }); index > 0 {
 			voters[0], voters[index] = voters[index], voters[0]
 		}
-		assignments = append(assignments, multiraft.Assignment{ID: c.GetControlGroup(), Replicas: voters, InitialReplicas: c.InitialVoters})
+		assignments = append(assignments, multiraft.Assignment{
+			ID: c.GetControlGroup(), Replicas: voters, IsWitnessWeighted: c.IsWitnessWeighted, InitialReplicas: c.InitialVoters,
+		})
 	}
 	if cluster := c.Clusters[node.GetSite()]; cluster != nil {
 		slowNodes := cluster.Health.ListSlowNodeIDs()
@@ -185,10 +197,13 @@ func (f FinishMove) apply(c *Configuration, _ time.Time) error {
 type SetVoters struct {
 	Revision uint64
 	Voters   []topology.NodeID
+	// IsWitnessWeighted needs release.VersionSettledKeys.
+	IsWitnessWeighted bool `json:",omitempty"`
 }
 
 func (s SetVoters) apply(c *Configuration, _ time.Time) error {
 	c.Voters, c.DepartingVoters = s.Voters, SubtractNodes(c.ListPossibleVoters(), s.Voters)
+	c.IsWitnessWeighted = s.IsWitnessWeighted
 	return c.checkRevision(s.Revision)
 }
 

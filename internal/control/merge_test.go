@@ -33,7 +33,7 @@ var mergeClasses = map[reflect.Type]fieldClasses{
 		combined: []string{"Catalog", "Clusters", "Epochs", "ForcedConflicts", "RevivedBuckets", "MergedRevisions", "MergedCatalogRevisions", "RevocationRevision"},
 		kept: []string{"FormatVersion", "Revision", "TopologyRevision", "CatalogRevision", "Epoch", "Pending", "Forwarding", "SkipsEpochs",
 			"DrainedThrough", "BacklogSummaries", "ShardCount", "Forks", "RecoveredBuckets", "RecentDeletions", "SecretsKeyID", "HistoryID", "HistoryStartedAt", "ChangedAt"},
-		reset: []string{"Voters", "InitialVoters", "DepartingVoters", "SeedWatermarks", "SeedBacklogs", "AwaitedNodes", "TransferredNodes", "SupersededWitnesses"},
+		reset: []string{"Voters", "IsWitnessWeighted", "InitialVoters", "DepartingVoters", "SeedWatermarks", "SeedBacklogs", "AwaitedNodes", "TransferredNodes", "SupersededWitnesses"},
 	},
 	reflect.TypeFor[Cluster](): {
 		merged:   []string{"Incarnation", "Rebuilding", "Placement", "InitialPlacement", "Departing", "Repairing", "Restores", "UnfencedDeletions"},

@@ -55,7 +55,7 @@ var sampleItems = []frameItem{
 	{group: ControlGroup, kind: itemProbe, probe: probe{nonce: 1 << 63, last: EntryID{2, 3}}},
 	{kind: itemProbeReply, reply: probeReply{
 		nonce: 1, term: 2, last: EntryID{3, 4}, appliedIndex: 5, isConfirmed: true,
-		membership: membership{voters: allNodes[:4], learners: allNodes[4:], incoming: node3, outgoing: node2},
+		membership: membership{voters: allNodes[:4], learners: allNodes[4:], incoming: allNodes[3:4], outgoing: allNodes[2:3]},
 	}},
 	{kind: itemProbeReply, reply: probeReply{
 		membership: membership{voters: threeNodes, learners: allNodes[4:]}, isExtended: true, baseline: EntryID{1, 2}, isVerified: true,

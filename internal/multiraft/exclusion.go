@@ -174,7 +174,7 @@ func (r *replica) updateExclusions() {
 		gate := r.getGate(voter)
 		gate.isRejoining = false
 		switch {
-		case voter == r.applied.membership.outgoing || r.lacksCommands(voter, r.leader.gate.overdueIndex):
+		case r.applied.membership.isOutgoing(voter) || r.lacksCommands(voter, r.leader.gate.overdueIndex):
 			r.markVoter(voter, true)
 		case !gate.mark.isExclusion() || r.isStillLagging(voter):
 		case r.hasCommittedCommands(voter):
@@ -259,7 +259,7 @@ func (r *replica) applyExclusions() {
 	for _, voter := range current.voters {
 		gate := r.getGate(voter)
 		hasAnswered := func(other topology.NodeID) bool {
-			return (other != voter || voter == current.outgoing) && (other == r.self || r.leader.getFollower(other).leaseExpiry >= gate.storedAt+readLeaseDuration)
+			return (other != voter || current.isOutgoing(voter)) && (other == r.self || r.leader.getFollower(other).leaseExpiry >= gate.storedAt+readLeaseDuration)
 		}
 		if gate.storedAt != 0 && !gate.isExcluded && !gate.isRejoining && current.hasQuorum(hasAnswered) && r.isLeading() {
 			gate.isExcluded = true

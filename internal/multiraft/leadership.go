@@ -132,7 +132,9 @@ func (r *replica) isLeading() bool {
 
 func (r *replica) refreshProgress() {
 	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		r.leader.getFollower(topology.NodeID(id)).progress = progress
+		if !isAlias(id) {
+			r.leader.getFollower(topology.NodeID(id)).progress = progress
+		}
 	})
 }
 
@@ -223,7 +225,7 @@ func (r *replica) listTransferTargets() []topology.NodeID {
 	const stalledTicks = 20
 	isStalled := len(r.unsynced) > 0 && r.loop.tick-r.unsynced[0].tick > stalledTicks
 	switch {
-	case r.applied.membership.outgoing == r.self:
+	case r.applied.membership.isOutgoing(r.self):
 		return r.applied.membership.voters
 	case isStalled && !r.isQuorumSlow() || r.isLeaving() || r.isHandingOff():
 		return r.desiredVoters
@@ -253,7 +255,7 @@ func (r *replica) convergeLeadership() {
 		if node != r.self && r.leader.getFollower(node).appliedIndex < r.leader.lastChangeIndex {
 			continue
 		}
-		if current := r.applied.membership; node != r.self && node != current.outgoing && current.isVoter(node) && r.isCaughtUp(node) {
+		if current := r.applied.membership; node != r.self && !current.isOutgoing(node) && current.isVoter(node) && r.isCaughtUp(node) {
 			r.leader.nextTransferTick = r.loop.tick + retryTicks
 			r.node.TransferLeader(uint64(node))
 			return

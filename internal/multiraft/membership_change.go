@@ -14,7 +14,7 @@ func (r *replica) convergeMembership() {
 	if r.loop.tick < r.leader.nextChangeTick {
 		return
 	}
-	change, found := planMembershipChange(r.applied.membership, r.desiredVoters, r.self, r.isCaughtUp)
+	change, found := planMembershipChange(r.applied.membership, VoterSet{r.desiredVoters, r.desiresWeightedWitness}, r.self, r.isCaughtUp)
 	if !found {
 		r.recordMembershipCommit()
 		return
@@ -49,18 +49,22 @@ func (r *replica) isLeaving() bool { return !slices.Contains(r.desiredVoters, r.
 // planMembershipChange returns one change from current toward desired. A node joins as a learner, and once
 // it has caught up it replaces a voter through a joint configuration. Two single changes would pass through
 // four or six control voters, and either number lets the loss of one site take the quorum with it.
-func planMembershipChange(current membership, desired []topology.NodeID, leader topology.NodeID,
+func planMembershipChange(current membership, target VoterSet, leader topology.NodeID,
 	isCaughtUp func(topology.NodeID) bool,
 ) (raftpb.ConfChangeV2, bool) {
+	desired := target.Nodes
 	if current.isJoint() {
 		// The empty change leaves the joint configuration. The outgoing voter must not commit it: the others
 		// would need its vote until they learn of the commit, and it would no longer be there to tell them.
-		return raftpb.ConfChangeV2{}, current.outgoing != leader
+		return raftpb.ConfChangeV2{}, !current.isOutgoing(leader)
 	}
 	for _, node := range current.learners {
 		if !slices.Contains(desired, node) {
 			return newSingleChange(raftpb.ConfChangeRemoveNode, node), true
 		}
+	}
+	if current.isWitnessWeighted || target.IsWitnessWeighted {
+		return planWeightedChange(current, target, isCaughtUp)
 	}
 	if len(current.voters) > len(desired) {
 		if outgoing, found := findRemovableVoter(current.voters, desired, leader, isCaughtUp); found {
@@ -77,24 +81,46 @@ func planMembershipChange(current membership, desired []topology.NodeID, leader 
 			return newSingleChange(raftpb.ConfChangeAddNode, node), true
 		default:
 			if outgoing, found := findRemovableVoter(insertNode(current.voters, node), desired, leader, isCaughtUp); found {
-				return newJointChange(node, outgoing), true
+				return newJointChange(VoterSet{Nodes: []topology.NodeID{outgoing}}, VoterSet{Nodes: []topology.NodeID{node}}), true
 			}
 		}
 	}
 	return raftpb.ConfChangeV2{}, false
 }
 
+// planWeightedChange adds the new nodes of target as learners, and then enters one joint configuration with all of target.
+// That tolerates every loss that both voter sets tolerate, whereas no fixed order of smaller steps does.
+func planWeightedChange(current membership, target VoterSet, isCaughtUp func(topology.NodeID) bool) (raftpb.ConfChangeV2, bool) {
+	incoming := subtractNodes(target.Nodes, current.voters)
+	if missing := subtractNodes(incoming, current.learners); len(missing) > 0 {
+		return newSingleChange(raftpb.ConfChangeAddLearnerNode, missing[0]), true
+	}
+	_, voters := current.getVoterSets()
+	isReady := countNodes(incoming, isCaughtUp) == len(incoming) && target.HasQuorum(isCaughtUp)
+	if !isReady || voters.Equal(target) {
+		return raftpb.ConfChangeV2{}, false
+	}
+	return newJointChange(voters, target), true
+}
+
 func newSingleChange(changeType raftpb.ConfChangeType, node topology.NodeID) raftpb.ConfChangeV2 {
 	return raftpb.ConfChangeV2{Changes: []raftpb.ConfChangeSingle{{Type: changeType, NodeID: uint64(node)}}}
 }
 
-// newJointChange asks for an explicit transition, because an automatic one would
-// append an entry that leadership.lastIndex does not count.
-func newJointChange(incoming, outgoing topology.NodeID) raftpb.ConfChangeV2 {
-	return raftpb.ConfChangeV2{Transition: raftpb.ConfChangeTransitionJointExplicit, Changes: []raftpb.ConfChangeSingle{
-		{Type: raftpb.ConfChangeAddNode, NodeID: uint64(incoming)},
-		{Type: raftpb.ConfChangeRemoveNode, NodeID: uint64(outgoing)},
-	}}
+// newJointChange replaces the votes of before by those of after. It asks for an explicit transition,
+// because an automatic one would append an entry that leadership.lastIndex does not count.
+func newJointChange(before, after VoterSet) raftpb.ConfChangeV2 {
+	change := raftpb.ConfChangeV2{Transition: raftpb.ConfChangeTransitionJointExplicit}
+	addChanges := func(changeType raftpb.ConfChangeType, raftIDs, unchanged []uint64) {
+		for _, raftID := range raftIDs {
+			if !slices.Contains(unchanged, raftID) {
+				change.Changes = append(change.Changes, raftpb.ConfChangeSingle{Type: changeType, NodeID: raftID})
+			}
+		}
+	}
+	addChanges(raftpb.ConfChangeAddNode, after.listRaftIDs(), before.listRaftIDs())
+	addChanges(raftpb.ConfChangeRemoveNode, before.listRaftIDs(), after.listRaftIDs())
+	return change
 }
 
 // findRemovableVoter returns an undesired voter of a site that has too many, provided that a quorum of the rest

@@ -36,7 +36,7 @@ func TestMovingControlVotesToleratesTheLossOfAnySite(t *testing.T) {
 			return m.hasQuorum(func(node topology.NodeID) bool { return isRunning(node) && node.GetSite() != site })
 		}
 		for !slices.Equal(current.voters, newMembership(desired).voters) {
-			change, found := planMembershipChange(current, desired, leader, isRunning)
+			change, found := planMembershipChange(current, VoterSet{Nodes: desired}, leader, isRunning)
 			if !found {
 				successor := slices.IndexFunc(desired, current.isVoter)
 				if slices.Contains(desired, leader) || successor < 0 {
@@ -57,7 +57,7 @@ func TestMovingControlVotesToleratesTheLossOfAnySite(t *testing.T) {
 }
 
 func TestJointConfigurationNeedsRepliesFromBothVoterSets(t *testing.T) {
-	joint := membership{voters: allNodes[:4], incoming: node3, outgoing: node2}
+	joint := membership{voters: allNodes[:4], incoming: []topology.NodeID{node3}, outgoing: []topology.NodeID{node2}}
 	for _, test := range []struct {
 		peers                 []topology.NodeID
 		intersects, hasQuorum bool
@@ -98,9 +98,9 @@ func TestJointConfigurationSurvivesARestartAndTheLossOfBothMovingVoters(t *testi
 }
 
 func TestOutgoingLeaderDoesNotLeaveTheJointConfiguration(t *testing.T) {
-	joint := membership{voters: allNodes[:4], incoming: node3, outgoing: node2}
+	joint := membership{voters: allNodes[:4], incoming: []topology.NodeID{node3}, outgoing: []topology.NodeID{node2}}
 	for _, leader := range joint.voters {
-		if _, found := planMembershipChange(joint, allNodes[:3], leader, func(topology.NodeID) bool { return true }); found != (leader != node2) {
+		if _, found := planMembershipChange(joint, VoterSet{Nodes: allNodes[:3]}, leader, func(topology.NodeID) bool { return true }); found != (leader != node2) {
 			t.Errorf("leader %s plans a change: %v, expected one from every voter but %s", leader, found, node2)
 		}
 	}

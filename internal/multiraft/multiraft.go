@@ -74,6 +74,8 @@ type Assignment struct {
 	ID GroupID
 	// Replicas are the desired voters. The first is the preferred leader.
 	Replicas []topology.NodeID
+	// IsWitnessWeighted is that of the desired VoterSet. InitialReplicas have one vote each.
+	IsWitnessWeighted bool
 	// SlowNodes lead the group only while no other replica can.
 	SlowNodes []topology.NodeID
 	// InitialReplicas are the voters with which the group was created. They must
@@ -101,6 +103,8 @@ type Status struct {
 	// Voters and Learners are the membership that this replica has applied.
 	Voters   []topology.NodeID `json:"voters"`
 	Learners []topology.NodeID `json:"learners,omitempty"`
+	// IsWitnessWeighted is that of the applied VoterSet, or of both in a joint configuration.
+	IsWitnessWeighted bool `json:"is_witness_weighted,omitempty"`
 	// TargetVoters are the voters toward which a leader converges. It is empty while a change may be unapplied.
 	TargetVoters []topology.NodeID `json:"target_voters,omitempty"`
 	// Recovering is true while the replica may not vote: its peers have not yet

@@ -45,6 +45,9 @@ type replica struct {
 	// evictableIndex is applyingIndex as of the previous tick.
 	evictableIndex uint64
 
+	// desiresWeightedWitness is Assignment.IsWitnessWeighted.
+	desiresWeightedWitness bool
+
 	desiredVoters   []topology.NodeID
 	slowNodes       []topology.NodeID
 	leader          *leadership // Nil unless this replica is the leader.
@@ -149,6 +152,7 @@ func (r *replica) saveState() {
 func (r *replica) stepMessage(message *raftpb.Message) {
 	if !r.gateAcknowledgement(message) {
 		_ = r.node.Step(*message)
+		r.stepAliasResponses(message)
 	}
 }
 
@@ -238,6 +242,10 @@ func (r *replica) tickFollower() {
 }
 
 func (r *replica) sendMessage(message *raftpb.Message) {
+	if isAlias(message.To) {
+		r.handleMessageToAlias(message)
+		return
+	}
 	to := topology.NodeID(message.To)
 	switch message.Type {
 	case raftpb.MsgApp:
@@ -278,6 +286,8 @@ func (r *replica) publishStatus() {
 		IsRestored:    r.state.isRestored,
 		AwaitsMembers: r.awaitsMembers(),
 		IsCatchingUp:  r.isCatchingUp(),
+
+		IsWitnessWeighted: r.applied.membership.wasWitnessWeighted && r.applied.membership.isWitnessWeighted,
 	}
 	if r.leader != nil {
 		status.followerShortage, status.TargetVoters = r.leader.followerShortage, r.getTargetVoters()

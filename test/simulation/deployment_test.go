@@ -169,6 +169,7 @@ func startDeployment(t *testing.T, shape layout) *deployment {
 		m.start()
 	}
 	require.NoError(t, d.waitUntilReplicated())
+	require.NoError(t, d.waitUntilWitnessIsWeighted())
 	_, err = d.operator.Submit(t.Context(), control.ChangeSettings{RepairDelay: &shape.repairDelay})
 	require.NoError(t, err)
 	return d

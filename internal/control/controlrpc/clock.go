@@ -38,18 +38,24 @@ func (c *Client) ReadMajorityTime(ctx context.Context) (MajorityTime, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
-	voters := c.GetConfiguration().Voters
-	times := make([]time.Time, len(voters)) // Zero for a voter that does not answer.
-	CallNodes(voters, func(voter topology.NodeID) (err error) {
-		times[slices.Index(voters, voter)], err = transport.CallJSON[time.Time](ctx, c.transport, voter, transport.LaneControl, methodReadClock, struct{}{})
+	voters := c.GetConfiguration().GetVoterSet()
+	times := make([]time.Time, len(voters.Nodes)) // Zero for a voter that does not answer.
+	CallNodes(voters.Nodes, func(voter topology.NodeID) (err error) {
+		times[slices.Index(voters.Nodes, voter)], err = transport.CallJSON[time.Time](ctx, c.transport, voter, transport.LaneControl, methodReadClock, struct{}{})
 		return err
 	})
-	quorum := len(voters)/2 + 1
-	if times = slices.DeleteFunc(times, time.Time.IsZero); len(times) < quorum {
+	var votes []time.Time // One for each vote of a voter that answered.
+	for index, voter := range voters.Nodes {
+		if !times[index].IsZero() {
+			votes = append(votes, slices.Repeat(times[index:index+1], voters.GetWeight(voter))...)
+		}
+	}
+	quorum := voters.GetQuorumSize()
+	if len(votes) < quorum {
 		return MajorityTime{}, control.ErrUnavailable
 	}
-	slices.SortFunc(times, time.Time.Compare)
-	sample := clockSample{MajorityTime{Earliest: times[len(times)-quorum], Latest: times[quorum-1], Median: c.CorrectWriteTime(ctx, c.now())}, time.Now()}
+	slices.SortFunc(votes, time.Time.Compare)
+	sample := clockSample{MajorityTime{Earliest: votes[len(votes)-quorum], Latest: votes[quorum-1], Median: c.CorrectWriteTime(ctx, c.now())}, time.Now()}
 	c.clockSample.Store(&sample)
 	return sample.MajorityTime, nil
 }

@@ -102,8 +102,7 @@ func (c *Client) listOtherClusterNodes() []topology.NodeID {
 // node is not isolated and lacks only a leader, so requests keep waiting for the lease.
 func (c *Client) probeVoters(ctx context.Context, others ...topology.NodeID) (hasQuorum bool) {
 	answered := c.Exchange(ctx, append(control.SubtractNodes(c.GetConfiguration().ListPossibleVoters(), others), others...), nil)
-	voters := c.GetConfiguration().Voters
-	if silent := control.SubtractNodes(voters, answered); 2*len(silent) >= len(voters) {
+	if !c.GetConfiguration().HasControlQuorum(answered) {
 		return false
 	}
 	c.updateLease(func(state *leaseState) {

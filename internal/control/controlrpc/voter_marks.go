@@ -2,7 +2,6 @@ package controlrpc
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -57,19 +56,19 @@ func (c *Client) exchangeVoterMarks(ctx context.Context, voter topology.NodeID, 
 func (c *Client) StoreVoterMarks(ctx context.Context, marks multiraft.VoterMarks) error {
 	configuration := c.GetConfiguration()
 	recipients := configuration.ListPossibleVoters()
-	isAcknowledgedByVoter := make(chan bool, len(recipients))
+	acknowledgements := make(chan topology.NodeID, len(recipients)) // Zero for a failed call.
 	for _, node := range recipients {
 		go func() {
-			_, err := c.exchangeVoterMarks(ctx, node, marks)
-			isAcknowledgedByVoter <- err == nil && slices.Contains(configuration.Voters, node)
+			if _, err := c.exchangeVoterMarks(ctx, node, marks); err != nil {
+				node = 0
+			}
+			acknowledgements <- node
 		}()
 	}
-	voterCount := 0
+	var acknowledged []topology.NodeID
 	for range recipients {
-		if <-isAcknowledgedByVoter {
-			voterCount++
-		}
-		if 2*voterCount > len(configuration.Voters) {
+		acknowledged = append(acknowledged, <-acknowledgements)
+		if configuration.HasControlQuorum(acknowledged) {
 			return nil
 		}
 	}

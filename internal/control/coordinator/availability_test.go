@@ -31,10 +31,10 @@ func TestRestartDoesNotRepeatTheFailoverHoldDown(t *testing.T) {
 
 func TestWitnessThatIsCutOffFromThePrimaryGivesUpTheLeadership(t *testing.T) {
 	runTest(t, control.InitialOptions{DisableAutomaticFailover: true}, func(t *testing.T, d *deployment) {
-		id := topology.NewNodeID(witness, 0)
+		id, configuration := topology.NewNodeID(witness, 0), d.GetConfiguration()
 		assignGroups := func(prefersWitness bool) {
-			for _, voter := range d.initial.Voters {
-				assignments := d.initial.ListAssignments(voter)
+			for _, voter := range configuration.Voters {
+				assignments := configuration.ListAssignments(voter)
 				if prefersWitness {
 					slices.Reverse(assignments[0].Replicas)
 				}

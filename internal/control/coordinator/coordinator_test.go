@@ -282,7 +282,7 @@ func TestVotersFollowALongOutage(t *testing.T) {
 		time.Sleep(4 * time.Second)
 		d.startNodes(slices.Concat(listNodes(b, testNodeCount), listNodes(witness, 1))...)
 		d.waitUntil("the votes have returned", func(c *control.Configuration) bool {
-			return len(c.DepartingVoters) == 0 && c.Voters[2].GetSite() == b && c.Voters[3].GetSite() == b && c.Voters[4].GetSite() == witness
+			return hasThreeVotesAtEachSite(c)
 		})
 		stopWrites()
 	})

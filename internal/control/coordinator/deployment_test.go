@@ -67,10 +67,11 @@ func listNodes(site topology.Site, count int) []topology.NodeID {
 }
 
 // startDeployment returns when cluster a serves. The network also knows one spare node at each site.
-func startDeployment(t *testing.T, options control.InitialOptions) *deployment {
+// startDeployment starts testNodeCount nodes of each cluster, the witness and extraNodes.
+func startDeployment(t *testing.T, options control.InitialOptions, extraNodes ...topology.NodeID) *deployment {
 	d := &deployment{t: t, disks: map[topology.NodeID]vfs.FS{}, running: map[topology.NodeID]*testNode{}}
 	d.network = transporttest.NewNetwork(t, slices.Concat(listNodes(a, testNodeCount+1), listNodes(b, testNodeCount+1), listNodes(witness, 2))...)
-	members := slices.Concat(listNodes(a, testNodeCount), listNodes(b, testNodeCount), listNodes(witness, 1))
+	members := slices.Concat(listNodes(a, testNodeCount), listNodes(b, testNodeCount), listNodes(witness, 1), extraNodes)
 	options.Nodes, options.ShardCount, options.RootKey = d.describeNodes(members...), testShardCount, control.GenerateAccessKey()
 	var err error
 	d.initial, err = control.NewInitialConfiguration(options)
@@ -89,6 +90,7 @@ func startDeployment(t *testing.T, options control.InitialOptions) *deployment {
 	}()
 	d.waitUntil("the primary serves", func(c *control.Configuration) bool { return c.HasServed })
 	time.Sleep(controlrpc.LeaseExpiry)
+	d.waitUntilWitnessIsWeighted()
 	return d
 }
 
@@ -262,7 +264,7 @@ func (d *deployment) waitUntilSettled() *control.Configuration {
 func (d *deployment) watchWrites(site topology.Site, indexes ...int) func() time.Duration {
 	ctx, cancel := context.WithCancel(d.t.Context())
 	var writers sync.WaitGroup
-	longestWaits := make([]time.Duration, testNodeCount)
+	longestWaits := make([]time.Duration, testNodeCount+1)
 	for index := range longestWaits {
 		node := d.getNode(site, index)
 		if node == nil || len(indexes) > 0 && !slices.Contains(indexes, index) {

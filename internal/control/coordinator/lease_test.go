@@ -3,6 +3,7 @@ package coordinator
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
@@ -12,10 +13,19 @@ import (
 // leaseHolder is a node of the primary that has no control vote.
 var leaseHolder = topology.NewNodeID(a, testNodeCount-1)
 
+// runWithTwoNonVoters runs test with a further node of the primary. Like leaseHolder, it has no control vote.
+func runWithTwoNonVoters(t *testing.T, test func(t *testing.T, d *deployment)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		test(t, startDeployment(t, control.InitialOptions{}, topology.NewNodeID(a, testNodeCount)))
+	})
+}
+
 // preventElections cuts the voters from each other. The other nodes still reach all of them.
 func (d *deployment) preventElections() {
-	for _, from := range d.initial.Voters {
-		for _, to := range d.initial.Voters {
+	voters := d.GetConfiguration().Voters
+	for _, from := range voters {
+		for _, to := range voters {
 			if from != to {
 				d.network.Cut(from, to)
 			}
@@ -31,10 +41,10 @@ func (d *deployment) restartNode(id topology.NodeID) *testNode {
 }
 
 func TestWritesWaitForASlowControlElection(t *testing.T) {
-	runTest(t, control.InitialOptions{}, func(_ *testing.T, d *deployment) {
+	runWithTwoNonVoters(t, func(_ *testing.T, d *deployment) {
 		d.preventElections()
 		d.restartNode(leaseHolder)
-		stopWrites := d.watchWrites(a, testNodeCount-2, testNodeCount-1)
+		stopWrites := d.watchWrites(a, testNodeCount-1, testNodeCount)
 		time.Sleep(5 * time.Second)
 		d.network.Heal()
 		time.Sleep(5 * time.Second)
@@ -93,8 +103,8 @@ func TestShardsWaitForTheirWatermarksUnlessNoControlLeaderCanBeExpected(t *testi
 		"isolated":           {func(d *deployment) { d.cutSites(a, b, witness) }, 0, 4 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runTest(t, control.InitialOptions{}, func(t *testing.T, d *deployment) {
-				nodes := listNodes(a, testNodeCount)
+			runWithTwoNonVoters(t, func(t *testing.T, d *deployment) {
+				nodes := listNodes(a, testNodeCount+1)
 				d.stopNodes(nodes...)
 				test.injectFault(d)
 				d.startNodes(nodes...)

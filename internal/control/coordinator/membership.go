@@ -6,6 +6,8 @@ import (
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/control/placement"
+	"github.com/epochstore/epochstore/internal/multiraft"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -38,17 +40,30 @@ func planMembership(v *view) control.Command {
 
 func planVoters(v *view) control.Command {
 	c := v.configuration
-	available := slices.DeleteFunc(slices.Clone(c.Nodes), func(node topology.Node) bool {
-		return v.isEvacuating(node.ID) || !v.isAlive(node.ID) && !slices.Contains(c.Voters, node.ID)
-	})
-	voters := placement.ChooseVoters(available, c.Voters, c.GetPrimary())
+	voters := chooseVoterSet(v)
 	switch {
-	case len(voters) >= placement.MinVoterCount && !haveSameNodes(voters, c.Voters):
-		return control.SetVoters{Revision: c.Revision, Voters: voters}
+	case len(voters.Nodes) >= placement.MinVoterCount && !voters.Equal(c.GetVoterSet()):
+		return control.SetVoters{Revision: c.Revision, Voters: voters.Nodes, IsWitnessWeighted: voters.IsWitnessWeighted}
 	case len(c.DepartingVoters) > 0 && haveSameNodes(v.controlVoters, c.Voters) && haveSameNodes(v.controlTargetVoters, c.Voters):
 		return control.FinishVoterChange{Revision: c.Revision}
 	}
 	return nil
+}
+
+// chooseVoterSet returns three votes at each site if all sites are available, and otherwise up to five voters with one vote each.
+func chooseVoterSet(v *view) multiraft.VoterSet {
+	c := v.configuration
+	available := slices.DeleteFunc(slices.Clone(c.Nodes), func(node topology.Node) bool {
+		// A silent voter keeps its vote for the repair delay. A silent learner would hold up the other moves for that long.
+		hasVote := slices.Contains(c.Voters, node.ID) && slices.Contains(v.controlVoters, node.ID)
+		return v.isEvacuating(node.ID) || (!v.isAlive(node.ID) && !hasVote)
+	})
+	if c.ClusterVersion >= release.VersionSettledKeys {
+		if voters, found := placement.ChooseWeightedVoters(available, c.Voters, c.GetPrimary()); found {
+			return multiraft.VoterSet{Nodes: voters, IsWitnessWeighted: true}
+		}
+	}
+	return multiraft.VoterSet{Nodes: placement.ChooseVoters(available, c.Voters, c.GetPrimary())}
 }
 
 func planShards(v *view, site topology.Site) control.Command {

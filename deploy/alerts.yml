@@ -81,7 +81,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: 'The control group has no leader'
-          action: 'Start the stopped control voters, or repair the network between the sites. If all voters had stopped, four of five must run. A first start needs every node, on unused disks. If three have lost their disks or run on backups, run "epochstore control recover".'
+          action: 'Start the stopped control voters, or repair the network between the sites. If all voters had stopped, all but one must run. A first start needs every node, on unused disks. If voters with a majority of the votes have lost their disks or run on backups, run "epochstore control recover".'
 
       - alert: EpochstoreDisksOutdated
         expr: max by (affected_site, affected_node) (epochstore_problem{kind="DisksOutdated"})
@@ -145,7 +145,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: 'Shards of cluster {{ $labels.affected_site }} are unavailable'
-          action: 'Start their nodes. If the disks are lost, run "epochstore shard restore {{ $labels.affected_site }} --all".'
+          action: 'Start their nodes. If one node is lost for good, run "epochstore shard resume --without NODE". If more disks are lost, run "epochstore shard restore {{ $labels.affected_site }} --all".'
 
       - alert: EpochstoreReadsRefused
         expr: max by (affected_site, affected_node) (epochstore_problem{kind="ReadsRefused"})

@@ -15,8 +15,8 @@ import (
 )
 
 func newShardCommand() *cobra.Command {
-	command := newGroupCommand("shard", "Restore shards that have lost their quorum")
-	command.AddCommand(newShardRestoreCommand())
+	command := newGroupCommand("shard", "Resume or restore shards that have no leader")
+	command.AddCommand(newShardRestoreCommand(), newShardResumeCommand())
 	return command
 }
 
@@ -45,7 +45,7 @@ func newShardRestoreCommand() *cobra.Command {
 		restored, err := client.RestoreShards(command.Context(), cluster, shards, *writeOff)
 		switch {
 		case errors.Is(err, control.ErrUndrained):
-			return fmt.Errorf("shards %v: %w; start their nodes on their disks, or give those writes up with --write-off", restored, err)
+			return fmt.Errorf("shards %v: %w; start their nodes on their disks, use shard resume if only one is lost, or give those writes up with --write-off", restored, err)
 		case err != nil:
 			return err
 		case len(restored) == 0:

@@ -103,14 +103,14 @@ func (d *diagnoser) checkControlGroup() {
 				consoles = append(consoles, fmt.Sprintf("%s (%s)", node.ID, node.AdminAddress))
 			}
 		}
-		d.addProblem(problem.ViewOutdated, observerSite, "The nodes that answer have not reached the control group %s, so a later epoch than %d may be active. Other consoles: %s.",
-			lastContact, status.Epoch, strings.Join(consoles, ", "))
+		d.addProblem(problem.ViewOutdated, observerSite, "The nodes that answer have not reached the control group %s, so a later epoch than %d may be active. Other consoles: %s.%s",
+			lastContact, status.Epoch, strings.Join(consoles, ", "), status.describeVotersToStart())
 	case !isRecentContact(status.ViewAgeSeconds) && awaitedStep != "":
 		d.addProblem(problem.ControlUnavailable, 0, "%s", awaitedStep)
 	case !isRecentContact(status.ViewAgeSeconds) && isRolledBack:
 		d.addProblem(problem.ControlUnavailable, 0, "The control voters run on old disks, and other nodes have a newer control state. The group grants no lease until it is recovered.")
 	case !isRecentContact(status.ViewAgeSeconds):
-		d.addProblem(problem.ControlUnavailable, 0, "The nodes have not reached a control leader %s. Leases and failovers need one.", lastContact)
+		d.addProblem(problem.ControlUnavailable, 0, "The nodes have not reached a control leader %s. Leases and failovers need one.%s", lastContact, status.describeVotersToStart())
 	case status.Pending != nil:
 		d.addProblem(problem.EpochPending, topology.GetOwner(status.Pending.Epoch), "Epoch %d is pending (%s).", status.Pending.Epoch, status.Pending.Reason)
 	}

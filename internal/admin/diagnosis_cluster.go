@@ -9,6 +9,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/admin/problem"
 	"github.com/epochstore/epochstore/internal/control/placement"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -76,6 +77,9 @@ func (d *diagnoser) describeAbsentReplicas(site topology.Site, shards []topology
 		waiting := slices.DeleteFunc(slices.Clone(shards), func(id topology.ShardID) bool { return d.status.Clusters[site].absentReplicas[id] != node.ID })
 		if len(waiting) > 0 {
 			sentences += fmt.Sprintf("Start %s: shards %v wait for it, because their running replicas may have missed writes. ", node.ID, waiting)
+			if d.status.ClusterVersion >= release.VersionSettledKeys {
+				sentences += fmt.Sprintf(`If it is lost for good and the other nodes are on their own disks, run "epochstore shard resume --without %s", which gives up no write. `, node.ID)
+			}
 		}
 	}
 	return sentences

@@ -19,6 +19,7 @@ type NodeStatus struct {
 	FailureDomain    string          `json:"failure_domain"`
 	AdminAddress     string          `json:"admin_address"`
 	IsControlVoter   bool            `json:"is_control_voter"`
+	ControlVotes     int             `json:"control_votes"`
 	IsLeaving        bool            `json:"is_leaving"`
 	AssignedReplicas int             `json:"assigned_replicas"`
 	IsReachable      bool            `json:"is_reachable"`
@@ -140,6 +141,7 @@ func buildNodeStatus(taken *snapshot, node topology.Node) NodeStatus {
 		FailureDomain:  node.FailureDomain,
 		AdminAddress:   node.AdminAddress,
 		IsControlVoter: slices.Contains(taken.deployment.Voters, node.ID),
+		ControlVotes:   taken.deployment.countControlVotes(node.ID),
 		IsLeaving:      slices.Contains(taken.deployment.Leaving, node.ID),
 	}
 	received := taken.responses[node.ID]

@@ -63,6 +63,8 @@ type deployment struct {
 	RevivedBuckets  []string
 	ForcedConflicts []control.ForcedConflict            `json:",omitempty"`
 	AwaitedNodes    map[topology.Site][]topology.NodeID `json:",omitempty"`
+
+	IsWitnessWeighted bool `json:",omitempty"`
 }
 
 func getRevision(configuration *control.Configuration) revision {
@@ -96,6 +98,8 @@ func describeDeployment(configuration *control.Configuration) *deployment {
 		RevivedBuckets:  revivedBuckets,
 		ForcedConflicts: configuration.ForcedConflicts,
 		AwaitedNodes:    awaitedNodes,
+
+		IsWitnessWeighted: configuration.IsWitnessWeighted,
 	}
 }
 

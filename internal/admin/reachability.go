@@ -30,18 +30,13 @@ func isRecentContact(ageSeconds *float64) bool {
 
 // assessView sets ViewAgeSeconds and IsViewOutdated from Nodes.
 func (s *Status) assessView() {
-	voterCount, reachableVoterCount := 0, 0
 	for _, node := range s.Nodes {
 		if age := node.ViewAgeSeconds; age != nil && (s.ViewAgeSeconds == nil || *age < *s.ViewAgeSeconds) {
 			s.ViewAgeSeconds = age
 		}
-		if node.IsControlVoter {
-			if voterCount++; node.IsReachable {
-				reachableVoterCount++
-			}
-		}
 	}
-	s.IsViewOutdated = !isRecentContact(s.ViewAgeSeconds) && 2*reachableVoterCount <= voterCount
+	reachableVoteCount, voteCount := s.countReachableVotes()
+	s.IsViewOutdated = !isRecentContact(s.ViewAgeSeconds) && 2*reachableVoteCount <= voteCount
 }
 
 func (s *Status) deriveClusterState(site topology.Site) ClusterState {

@@ -73,6 +73,9 @@ type confirmation struct {
 	// replied no longer counts on acknowledgements from before this start.
 	replies map[topology.NodeID]probeReply
 
+	// lostVoter is the argument of Host.ConfirmWithoutVoter, or zero.
+	lostVoter topology.NodeID
+
 	isBehind      bool // A leader reported that the disk lost entries.
 	isGroupBehind bool // Every voter replied, and the latest log lacks a committed entry.
 	// haveMembersAnswered is set by Group.ConfirmMembers.
@@ -289,7 +292,9 @@ func (r *replica) confirmIfPossible() {
 		return
 	}
 	summary, committed := r.summarizeReplies(), r.log.getID(r.hardState.Commit)
-	hasLostEntries := c.isBehind || c.lastAtOpen.isBefore(watermark) || c.isEmpty && summary.last != initialEntry
+	// No group starts with a weighted witness. Without that evidence, the empty disks of its initial voters could confirm each other.
+	hasGroupCommitted := summary.last != initialEntry || r.desiresWeightedWitness
+	hasLostEntries := c.isBehind || c.lastAtOpen.isBefore(watermark) || (c.isEmpty && hasGroupCommitted)
 	// Damage explains the loss. Several replicas may be damaged at once, so they cannot wait for each other's confirmation.
 	isBehind := hasLostEntries && !r.state.isDamaged
 	knowsLastEntry := !c.isEmpty && !hasLostEntries && !r.state.isRestored && (!r.state.isDamaged || r.salvage.isLastKnown)
@@ -308,7 +313,8 @@ func (r *replica) confirmIfPossible() {
 		isConfirmed = true
 	default:
 		hasEvidence := r.hasCurrentQuorum(summary.membership, watermark) && (!r.group.id.IsControl() || r.hasControlEvidence(summary.membership))
-		isConfirmed = knowsLastEntry && isWatermarkKnown && hasEvidence && r.hasIncludedPeer(summary.membership) && c.ageTicks >= absentVoterTicks
+		isDiskTrusted := (hasEvidence && r.hasIncludedPeer(summary.membership)) || r.lacksOnlyLostVoter(summary.membership)
+		isConfirmed = knowsLastEntry && isWatermarkKnown && isDiskTrusted && c.ageTicks >= absentVoterTicks
 	}
 	if isConfirmed {
 		r.completeConfirmation(summary, isBehind)

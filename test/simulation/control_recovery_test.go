@@ -28,7 +28,7 @@ func (d *deployment) recoverControlGroup(stopped ...topology.NodeID) error {
 
 // runControlLoss checks that the object from before the loss and a later one reach both clusters.
 func runControlLoss(t *testing.T, loseAndRecover func(bucketFixture)) {
-	runBucketTest(t, func(f bucketFixture) {
+	runWithIdleVoters(t, 1, func(f bucketFixture) {
 		f.putResource("before", "", "content")
 		time.Sleep(time.Second)
 		loseAndRecover(f)

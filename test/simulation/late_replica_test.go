@@ -14,7 +14,7 @@ import (
 )
 
 func TestStandbyReplicaThatMissedTheReconciliationLosesNoLaterWrite(t *testing.T) {
-	runBucketTest(t, func(f bucketFixture) {
+	runWithIdleVoters(t, 1, func(f bucketFixture) {
 		const a, b, objectCount = topology.ClusterA, topology.ClusterB, 10
 		putObjects := func(prefix string) {
 			for index := range objectCount {
@@ -28,8 +28,10 @@ func TestStandbyReplicaThatMissedTheReconciliationLosesNoLaterWrite(t *testing.T
 		f.restartMachines(b, f.copyDisks(b))
 		putObjects("earlier")
 		f.stopSites(b)
-		wipeMachines(slices.Concat(f.listMachines(a)[:2], f.listMachines(topology.Witness)))
-		standby[0].disk, standby[1].disk = backups[standby[0]], backups[standby[1]]
+		wipeMachines(slices.Concat(f.listVoters(a), f.listMachines(topology.Witness)))
+		for _, m := range f.listVoters(b) {
+			m.disk = backups[m]
+		}
 		for _, m := range f.machines {
 			if m.process == nil && m != standby[2] {
 				m.start()

@@ -103,7 +103,9 @@ func TestEmptyWitnessReleasesTheReturningCluster(t *testing.T) {
 func TestOldDisksThatReturnBeforeTheOnlyCurrentVoterAreRejected(t *testing.T) {
 	runBucketTest(t, func(f bucketFixture) {
 		survivors, witness := f.listMachines(topology.ClusterB)[1:], f.listMachines(topology.Witness)[0]
+		heal := f.isolateWitnessUntilItsVotesHaveMoved() // Otherwise every quorum without the witness has two nodes of b.
 		old, _ := f.writeAfterBackup(survivors[0], survivors[1], witness)
+		heal()
 		f.forceFailover(topology.ClusterB)
 		f.restartMachines(topology.ClusterA, old)
 		require.NoError(f.t, f.checkFirstEpochIsUndrained())

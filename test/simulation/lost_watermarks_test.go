@@ -25,7 +25,7 @@ func (f bucketFixture) shipObjectAndWipeVoters() {
 	require.NoError(f.t, f.waitUntilReplicated())
 	require.Value(f.operator.Submit(f.t.Context(), control.ChangeSettings{AutomaticFailover: new(true)}))
 	time.Sleep(pastLease)
-	wipeMachines(slices.Concat(f.listMachines(topology.ClusterA)[:2], f.listMachines(topology.ClusterB), f.listMachines(topology.Witness)))
+	wipeMachines(slices.Concat(f.listVoters(topology.ClusterA), f.listMachines(topology.ClusterB), f.listMachines(topology.Witness)))
 }
 
 // checkShippedObjectAfterRecovery recovers the control group, and returns an error if the primary then answers 404 for the key "shipped".
@@ -47,7 +47,7 @@ func (f bucketFixture) checkShippedObject() error {
 }
 
 func TestEmptyStandbyIsNotPromotedAfterTheLossOfAllWatermarks(t *testing.T) {
-	runBucketTest(t, func(f bucketFixture) {
+	runWithIdleVoters(t, 1, func(f bucketFixture) {
 		f.shipObjectAndWipeVoters()
 		require.NoError(f.t, f.checkShippedObjectAfterRecovery())
 		f.waitForProblem(problem.DisksOutdated, true)
@@ -99,26 +99,16 @@ func (f bucketFixture) switchOverAndCheckObjects() {
 }
 
 func TestOldStandbyIsNotPromotedAfterTheLossOfAllWatermarks(t *testing.T) {
-	runBucketTest(t, func(f bucketFixture) {
+	runWithIdleVoters(t, 1, func(f bucketFixture) {
 		f.revertStandbyAndWipeVoters()
 		require.NoError(f.t, f.checkShippedObjectAfterRecovery())
 		f.restorePrimaryAndSwitchOver()
 	})
 }
 
-// runSixNodeTest is runBucketTest with clusters in which the shards keep their quorum without the control voters.
-func runSixNodeTest(t *testing.T, test func(bucketFixture)) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		d := startDeployment(t, layout{nodeCount: 6, shardCount: 2, repairDelay: control.DefaultRepairDelay})
-		d.newDriver(drawBodySize)
-		test(bucketFixture{d, d.makeWorkloadOptions("", nil).Client})
-	})
-}
-
 // forcePrimaryAndStartMachines starts cluster a, forces it, and then starts all other machines.
 func (f bucketFixture) forcePrimaryAndStartMachines() {
-	for _, m := range f.listMachines(topology.ClusterA)[:2] {
+	for _, m := range f.listVoters(topology.ClusterA) {
 		m.start()
 	}
 	time.Sleep(pastLease)
@@ -128,7 +118,7 @@ func (f bucketFixture) forcePrimaryAndStartMachines() {
 }
 
 func TestOldStandbyIsReconciledAfterAForcedFailoverWithoutWatermarks(t *testing.T) {
-	runSixNodeTest(t, func(f bucketFixture) {
+	runWithIdleVoters(t, 2, func(f bucketFixture) {
 		f.revertStandbyAndWipeVoters()
 		f.forcePrimaryAndStartMachines()
 		f.switchOverAndCheckObjects()
@@ -136,14 +126,14 @@ func TestOldStandbyIsReconciledAfterAForcedFailoverWithoutWatermarks(t *testing.
 }
 
 func TestIntactStandbyDrainsAfterAForcedFailoverWithoutWatermarks(t *testing.T) {
-	runSixNodeTest(t, func(f bucketFixture) {
+	runWithIdleVoters(t, 2, func(f bucketFixture) {
 		f.putResource("shipped", "", "content")
 		time.Sleep(pastLease)
 		heal := f.cutRoutes(isBetweenClusters)
 		require.Value(f.operator.Failover(newRecoveryContext(f.t), topology.ClusterB))
 		f.requireStatus(topology.ClusterB, s3client.Request{Method: http.MethodPut, Key: "unshipped", Body: []byte("content")}, http.StatusOK, "a PUT")
 		f.stopSites(topology.ClusterB, topology.Witness)
-		wipeMachines(f.listMachines(topology.ClusterA)[:2])
+		wipeMachines(f.listVoters(topology.ClusterA))
 		heal()
 		f.forcePrimaryAndStartMachines()
 		f.waitForProblem(problem.ClusterRebuilding, false)
@@ -154,7 +144,7 @@ func TestIntactStandbyDrainsAfterAForcedFailoverWithoutWatermarks(t *testing.T) 
 }
 
 func TestForcedFailoverPromotesAnUnreconciledStandby(t *testing.T) {
-	runBucketTest(t, func(f bucketFixture) {
+	runWithIdleVoters(t, 1, func(f bucketFixture) {
 		f.revertStandbyAndWipeVoters()
 		require.NoError(f.t, f.checkShippedObjectAfterRecovery())
 		f.stopSites(topology.ClusterA)
@@ -171,7 +161,7 @@ func TestForcedFailoverPromotesAnUnreconciledStandby(t *testing.T) {
 }
 
 func TestRestoreOfTheStandbyEndsAfterTheLossOfAllWatermarks(t *testing.T) {
-	runBucketTest(t, func(f bucketFixture) {
+	runWithIdleVoters(t, 1, func(f bucketFixture) {
 		f.putResource("shipped", "", "content")
 		time.Sleep(pastLease)
 		heal := f.cutRoutes(isBetweenClusters)
@@ -181,7 +171,7 @@ func TestRestoreOfTheStandbyEndsAfterTheLossOfAllWatermarks(t *testing.T) {
 		require.Value(f.operator.RestoreShards(newRecoveryContext(f.t), topology.ClusterB, nil, true))
 		time.Sleep(pastLease)
 		f.stopSites(topology.ClusterB)
-		wipeMachines(slices.Concat(f.listMachines(topology.ClusterA)[:2], f.listMachines(topology.Witness)))
+		wipeMachines(slices.Concat(f.listVoters(topology.ClusterA), f.listMachines(topology.Witness)))
 		heal()
 		require.NoError(f.t, f.checkShippedObjectAfterRecovery())
 		f.restorePrimaryAndSwitchOver()
@@ -189,9 +179,9 @@ func TestRestoreOfTheStandbyEndsAfterTheLossOfAllWatermarks(t *testing.T) {
 }
 
 func TestRecoveryWithARunningVoterRequestsNoCopyToTheStandby(t *testing.T) {
-	runBucketTest(t, func(f bucketFixture) {
+	runWithIdleVoters(t, 1, func(f bucketFixture) {
 		time.Sleep(pastLease)
-		wipeMachines(slices.Concat(f.listMachines(topology.ClusterA)[:2], f.listMachines(topology.ClusterB)[:2]))
+		wipeMachines(slices.Concat(f.listVoters(topology.ClusterA), f.listVoters(topology.ClusterB)))
 		f.startStoppedMachines()
 		time.Sleep(pastLease)
 		require.NoError(f.t, f.recoverControlGroup())
@@ -202,7 +192,7 @@ func TestRecoveryWithARunningVoterRequestsNoCopyToTheStandby(t *testing.T) {
 }
 
 func TestOldStandbyIsReconciledAfterAForcedFailoverWithOldWatermarks(t *testing.T) {
-	runSixNodeTest(t, func(f bucketFixture) {
+	runWithIdleVoters(t, 2, func(f bucketFixture) {
 		time.Sleep(pastLease)
 		backups := f.copyDisks(topology.ClusterB)
 		maps.Copy(backups, f.copyDisks(topology.Witness))

@@ -57,6 +57,7 @@ func NewServer(client *Client, host *multiraft.Host) *Server {
 	transport.HandleJSON(client.transport, methodGetInventory, transport.AccessOperator, func(context.Context, topology.NodeID, struct{}) (multiraft.Inventory, error) {
 		return host.GetInventory()
 	})
+	transport.HandleJSON(client.transport, methodConfirmWithoutVoter, transport.AccessOperator, s.handleConfirmWithoutVoter)
 	return s
 }
 

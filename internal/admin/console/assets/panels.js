@@ -47,10 +47,11 @@ export function renderCluster(status, site, selectedID) {
 
 export function renderWitness(status, selectedID) {
   const voters = status.nodes.filter((node) => node.is_control_voter);
+  const countVotes = (nodes) => nodes.reduce((sum, node) => sum + node.control_votes, 0);
   const leader = status.nodes.find((node) => node.is_control_leader);
   return [
     createElement("h2", {}, "Control group"),
-    createFigures({ "Voters reachable (outlined)": `${voters.filter((node) => node.is_reachable).length} / ${voters.length}` }),
+    createFigures({ "Votes reachable (outlined)": `${countVotes(voters.filter((node) => node.is_reachable))} / ${countVotes(voters)}` }),
     createFigures({ Leader: leader?.id ?? "unknown", "Cluster version": formatCount(status.cluster_version) }, "compact"),
     createNodeGrid(status, "witness", selectedID),
     createNodeDetails(status, "witness", selectedID),

@@ -45,6 +45,7 @@ func TestWeightedWitnessAndTwoNodesElectCommitAndRead(t *testing.T) {
 				prepare(c)
 				c.crash(slices.Concat(threeNodes, nodesOfB[2:])...)
 				c.write(5)
+				time.Sleep(2 * time.Second) // A witness that has won the election hands over, unless it is preferred.
 				leader := c.findLeader()
 				term := c.getGroup(leader).GetStatus().Term
 				time.Sleep(10 * time.Second) // CheckQuorum runs ten times.

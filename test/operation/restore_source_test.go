@@ -61,14 +61,14 @@ func TestRestoreFromARebuiltPeerKeepsCollectedDeletes(t *testing.T) {
 	cluster.RunCommand(replaceStandbyNodes(cluster)...)
 	cluster.RunCommand("switchover", "--to", "b")
 	cluster.WaitUntil("epoch 1 is drained", func() bool { return len(cluster.GetStatus().UndrainedEpochs) == 0 })
-	cluster.WaitUntil("two new nodes of b are voters", func() bool {
+	cluster.WaitUntil("three new nodes of b are voters", func() bool {
 		voterCount := 0
 		for _, member := range runJSONCommand[[]member](cluster, "node", "list") {
 			if member.IsVoter && member.ID.GetSite() == b {
 				voterCount++
 			}
 		}
-		return voterCount == 2
+		return voterCount == 3
 	})
 	wipeNodes(cluster, 0, 1)
 	cluster.RunCommand("shard", "restore", "a", "--all")

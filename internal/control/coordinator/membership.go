@@ -58,7 +58,9 @@ func chooseVoterSet(v *view) multiraft.VoterSet {
 		hasVote := slices.Contains(c.Voters, node.ID) && slices.Contains(v.controlVoters, node.ID)
 		return v.isEvacuating(node.ID) || (!v.isAlive(node.ID) && !hasVote)
 	})
-	if c.ClusterVersion >= release.VersionSettledKeys {
+	// A silent witness gains no votes, because a quorum would need more of the running nodes.
+	mayWeighWitness := c.IsWitnessWeighted || slices.ContainsFunc(c.ListNodeIDs(topology.Witness), v.isAlive)
+	if c.ClusterVersion >= release.VersionSettledKeys && mayWeighWitness {
 		if voters, found := placement.ChooseWeightedVoters(available, c.Voters, c.GetPrimary()); found {
 			return multiraft.VoterSet{Nodes: voters, IsWitnessWeighted: true}
 		}

@@ -101,7 +101,7 @@ func TestVotesReturnFromALongOutageBeforeTheLossOfTheSurvivor(t *testing.T) {
 	})
 }
 
-func TestVoterSetFollowsTheClusterVersionAndSkipsASilentLearner(t *testing.T) {
+func TestVoterSetFollowsTheClusterVersionAndGivesSilentNodesNoFurtherVote(t *testing.T) {
 	var nodes []topology.Node
 	for _, id := range slices.Concat(listNodes(a, 4), listNodes(b, 3), listNodes(witness, 1)) {
 		nodes = append(nodes, topology.Node{ID: id, FailureDomain: id.String()})
@@ -111,11 +111,14 @@ func TestVoterSetFollowsTheClusterVersionAndSkipsASilentLearner(t *testing.T) {
 	withoutA2 := slices.Concat(listNodes(a, 2), listNodes(a, 4)[3:], listNodes(b, 3), listNodes(witness, 1))
 	for name, test := range map[string]struct {
 		version                    release.ClusterVersion
+		silent                     topology.NodeID
 		desired, applied, expected []topology.NodeID
 	}{
-		"version 3":        {release.VersionKeyUnits, five, five, five},
-		"a silent learner": {release.VersionSettledKeys, seven, five, withoutA2},
-		"a silent voter":   {release.VersionSettledKeys, seven, seven, seven},
+		"version 3":        {release.VersionKeyUnits, 0, five, five, five},
+		"version 4":        {release.VersionSettledKeys, 0, five, five, seven},
+		"a silent witness": {release.VersionSettledKeys, five[4], five, five, five},
+		"a silent learner": {release.VersionSettledKeys, seven[2], seven, five, withoutA2},
+		"a silent voter":   {release.VersionSettledKeys, seven[2], seven, seven, seven},
 	} {
 		configuration := &control.Configuration{ClusterVersion: test.version, Epoch: 1, Nodes: nodes, Voters: test.desired}
 		configuration.Settings.RepairDelay = time.Minute
@@ -125,8 +128,8 @@ func TestVoterSetFollowsTheClusterVersionAndSkipsASilentLearner(t *testing.T) {
 		for _, node := range nodes {
 			v.reports[node.ID] = controlrpc.ReceivedReport{ReceivedAt: now}
 		}
-		delete(v.reports, topology.NewNodeID(a, 2))
-		isWeighted := test.version >= release.VersionSettledKeys
+		delete(v.reports, test.silent)
+		isWeighted := len(test.expected) == len(seven)
 		if voters := chooseVoterSet(v); !slices.Equal(voters.Nodes, test.expected) || voters.IsWitnessWeighted != isWeighted {
 			t.Errorf("%s: the voters are %+v, expected %v with IsWitnessWeighted %t", name, voters, test.expected, isWeighted)
 		}

@@ -1,0 +1,48 @@
+# Nine control votes
+
+## Problem
+
+With two votes in each cluster and one at the witness, the loss of a cluster left exactly a quorum. On real processes, killing one voter of the
+new primary then stopped every write until it returned, because votes move only after the repair delay.
+
+## Options
+
+| Option | A cluster and one node | The witness and one node | Why not |
+|---|---|---|---|
+| Move the votes sooner | Yes, after the move | Yes | The survivor then has a majority, so a second failover needs `--force` |
+| 3 + 3 + 1, or any n + n + 1 | No | Yes | A lost cluster always leaves a bare quorum. The witness needs at least three votes |
+| 2 + 2 + 3 | Yes | No | Five voters tolerated the second case |
+| 3 + 3 + 3, with three replicas in the witness's process | Yes | Yes | A node ID selects the certificate, the connection, the log records and the table. Three replicas on one disk would also confirm each other after its rollback |
+| 3 + 3 + 3, with weights in a fork of the Raft library | Yes | Yes | A fork of its quorum package to maintain |
+| 3 + 3 + 3, with aliases (chosen) | Yes | Yes | |
+
+Only the chosen option was built. The others were rejected on paper.
+
+An alias is a Raft voter whose state always equals the witness's, which is a legal Raft execution, so the library's safety argument holds unchanged. Messages to an alias are
+dropped, and each response of the witness is stepped three times. Everything outside the library counts nodes with weights, so a confirmation still sees one disk.
+
+## Changing the layout
+
+Single steps have no fixed safe order. Raising the weight last passes through 3 + 2 + 1, which the loss of a cluster stops. Raising it first, after a long outage of
+a cluster of three, passes through 0 + 3 + 3, which the loss of the witness stops. So one joint configuration replaces the whole set, unlike [other moves](joint-consensus.md).
+It waits for all new voters, so the coordinator drops a silent learner at once instead of after the repair delay.
+
+Every group starts with one vote each and converts about 3 s later. An empty node derives the initial voters from its file, so they must not depend on the release. It also
+makes the conversion the path that every test takes. A long outage returns to one vote each: in 0 + 3 + 3 the witness could not fail.
+
+## What went wrong
+
+- With a, b0 and the witness wiped, the empty witness was confirmed by the other empty *initial* voters, and its three votes helped to elect a leader
+  from two intact nodes, which need not have every commit. An empty replica now counts as behind if its assignment has a weighted witness, since no group starts with one.
+- The first version gave a silent witness its three votes when a cluster returned. With that cluster one node short, 3 + 2 + 3 then needed every running node.
+
+## Costs
+
+- Without the witness, the group tolerates one of six voters, where it tolerated one of four. So does a start after all voters have stopped.
+- In clusters of three, every node votes. No node is left whose copy of the control state would expose a rollback of all voters.
+- The leader sends each heartbeat to six followers instead of four. Renewals still go to the leader alone, and the primary and the witness are still a quorum.
+
+## On real processes
+
+Two clusters of five, a link of 40 ms and 150 writes a second. Cluster a was stopped, and b1, a voter, was killed seconds after the failover.
+Writes continued at 149 a second for the 75 s of the test, and the slowest took 0.58 s, for the shards' elections. The checker found no violation.

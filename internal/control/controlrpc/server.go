@@ -26,6 +26,7 @@ type Server struct {
 	host   *multiraft.Host
 
 	proposals   submissionWindow
+	renewals    renewalBatcher
 	broadcaster broadcaster
 	isSeeding   atomic.Bool
 
@@ -109,7 +110,7 @@ func (s *Server) handleRead(ctx context.Context, from topology.NodeID, request r
 			return readResponse{}, control.ErrNotLeader
 		}
 	}
-	if wait.ForCallback(ctx, group.ReadIndex) != nil {
+	if s.confirmLeader(ctx, group, request) != nil {
 		return readResponse{}, control.ErrNotLeader
 	}
 	state := control.GetState(group)
@@ -131,6 +132,15 @@ func (s *Server) handleRead(ctx context.Context, from topology.NodeID, request r
 		}
 	}
 	return response, nil
+}
+
+// confirmLeader batches the renewals, except during a change of the primary, when users' requests wait for them.
+func (s *Server) confirmLeader(ctx context.Context, group *multiraft.Group, request readRequest) error {
+	configuration := control.GetState(group).Configuration
+	if request.Report == nil || configuration.Pending != nil || configuration.Forwarding {
+		return wait.ForCallback(ctx, group.ReadIndex)
+	}
+	return s.renewals.confirmLeader(ctx, group)
 }
 
 func (s *Server) recordRenewal(from topology.NodeID, request readRequest, stored multiraft.Watermarks) {

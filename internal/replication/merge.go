@@ -10,6 +10,7 @@ import (
 	"github.com/epochstore/epochstore/internal/base/wait"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/pack/packwriter"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
@@ -69,6 +70,7 @@ func (w *worker) decodeMerge(payload []byte) (*shard.Merge, []byte, error) {
 	}
 	merge.Time = min(merge.Time, w.options.Server.ReadClock().Time) // One wrong clock must not date an object far ahead.
 	merge.HasUnits = merge.HasUnits || w.hasUnits()
+	merge.ReceivedAt = w.readReplacementTime()
 	w.setHoldRule(merge)
 	merge.StoresCeilings = merge.StoresCeilings || w.hasCeilings()
 	return merge, data, merge.ValidateUnits()
@@ -80,6 +82,15 @@ func (w *worker) setHoldRule(merge *shard.Merge) {
 	cluster := configuration.Clusters[w.cluster]
 	merge.HoldEpoch = configuration.GetHoldEpoch(time.UnixMilli(w.options.Server.ReadClock().Time))
 	merge.IsCompleteCopy = cluster.AwaitsCopy(w.ID) || (cluster.Reconciling && configuration.GetPrimary() != w.cluster)
+}
+
+// readReplacementTime returns shard.Merge.ReceivedAt. It is zero on a standby, whose readers write to the other cluster.
+func (w *worker) readReplacementTime() int64 {
+	configuration := w.options.GetConfiguration()
+	if configuration.ClusterVersion < release.VersionSettledKeys || configuration.GetPrimary() != w.options.Transport.GetSelf().GetSite() {
+		return 0
+	}
+	return w.options.Server.ReadClock().Time
 }
 
 // mergeOffers commits the offers of merge that change anything, and returns the outcomes of all. data holds their bodies.

@@ -4013,8 +4013,8 @@ func (z *MarkForCopy) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Merge) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendUint32(o, uint32(z.Epoch))
 	o = msgp.AppendUint64(o, z.Revision)
 	o = msgp.AppendUint64(o, z.SenderIncarnation)
@@ -4042,6 +4042,7 @@ func (z *Merge) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint32(o, uint32(z.HoldEpoch))
 	o = msgp.AppendBool(o, z.IsCompleteCopy)
 	o = msgp.AppendBool(o, z.StoresCeilings)
+	o = msgp.AppendInt64(o, z.ReceivedAt)
 	return
 }
 
@@ -4200,6 +4201,14 @@ func (z *Merge) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ReceivedAt, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReceivedAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4222,7 +4231,7 @@ func (z *Merge) Msgsize() (s int) {
 	for za0002 := range z.Units {
 		s += z.Units[za0002].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size
 	return
 }
 
@@ -5889,6 +5898,94 @@ func (z *ReservePacks) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z ReservePacks) Msgsize() (s int) {
 	s = 1 + msgp.Uint32Size + msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *RestatedState) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o, err = z.Version.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Version")
+		return
+	}
+	o, err = z.Source.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Source")
+		return
+	}
+	o = msgp.AppendBool(o, z.NamesContent)
+	o = msgp.AppendBool(o, z.NamesCurrentVersion)
+	o = msgp.AppendBool(o, z.IsRestoration)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RestatedState) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Version.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Source.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Source")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.NamesContent, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NamesContent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.NamesCurrentVersion, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NamesCurrentVersion")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsRestoration, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsRestoration")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RestatedState) Msgsize() (s int) {
+	s = 1 + z.Version.Msgsize() + z.Source.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -7605,8 +7702,8 @@ func (z Versioning) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 21
-	o = append(o, 0xdc, 0x0, 0x15)
+	// array header, size 22
+	o = append(o, 0xdc, 0x0, 0x16)
 	o, err = z.Request.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Request")
@@ -7676,6 +7773,15 @@ func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsKeyUnsettled)
 	o = msgp.AppendBool(o, z.IsACLDocument)
 	o = msgp.AppendUint32(o, uint32(z.HoldEpoch))
+	if z.Restated == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Restated.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Restated")
+			return
+		}
+	}
 	return
 }
 
@@ -7943,6 +8049,25 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Restated = nil
+		} else {
+			if z.Restated == nil {
+				z.Restated = new(RestatedState)
+			}
+			bts, err = z.Restated.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Restated")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7986,6 +8111,11 @@ func (z *Write) Msgsize() (s int) {
 		s += z.Packed.Msgsize()
 	}
 	s += msgp.Uint8Size + msgp.Uint32Size + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size
+	if z.Restated == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Restated.Msgsize()
+	}
 	return
 }
 
@@ -9700,6 +9830,104 @@ func (z queue) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *replacedState) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendInt64(o, z.Time)
+	o = msgp.AppendBool(o, z.HasNewContent)
+	o = msgp.AppendBool(o, z.HasSelfCopy)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Hashes)))
+	for za0001 := range z.Hashes {
+		o, err = z.Hashes[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Hashes", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *replacedState) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Time, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Time")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasNewContent, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasNewContent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasSelfCopy, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasSelfCopy")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Hashes")
+			return
+		}
+		if zb0002 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Hashes) >= int(zb0002) {
+			z.Hashes = (z.Hashes)[:zb0002]
+		} else {
+			z.Hashes = make([]stateHashes, zb0002)
+		}
+		for za0001 := range z.Hashes {
+			bts, err = z.Hashes[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Hashes", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *replacedState) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Hashes {
+		s += z.Hashes[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *retainedContent) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -10223,8 +10451,8 @@ func (z *sessionResult) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 23
-	o = append(o, 0xdc, 0x0, 0x17)
+	// array header, size 24
+	o = append(o, 0xdc, 0x0, 0x18)
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Version")
@@ -10309,6 +10537,7 @@ func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendInt64(o, z.CeilingCount)
+	o = msgp.AppendInt64(o, z.LastReplacementTime)
 	return
 }
 
@@ -10696,6 +10925,14 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.LastReplacementTime, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LastReplacementTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -10722,15 +10959,115 @@ func (z *state) Msgsize() (s int) {
 	for za0003 := range z.Holds {
 		s += z.Holds[za0003].Msgsize()
 	}
-	s += msgp.Int64Size
+	s += msgp.Int64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *stateHashes) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendUint16(o, z.MD5)
+	o = msgp.AppendUint16(o, z.Size)
+	o = msgp.AppendUint32(o, z.Grants)
+	o = msgp.AppendUint32(o, z.OwnerGrant)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ContentHeaders)))
+	for za0001 := range z.ContentHeaders {
+		o = msgp.AppendUint16(o, z.ContentHeaders[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *stateHashes) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.MD5, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MD5")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Size, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Size")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Grants, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Grants")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.OwnerGrant, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OwnerGrant")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ContentHeaders")
+			return
+		}
+		if zb0002 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.ContentHeaders) >= int(zb0002) {
+			z.ContentHeaders = (z.ContentHeaders)[:zb0002]
+		} else {
+			z.ContentHeaders = make([]uint16, zb0002)
+		}
+		for za0001 := range z.ContentHeaders {
+			z.ContentHeaders[za0001], bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ContentHeaders", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *stateHashes) Msgsize() (s int) {
+	s = 1 + msgp.Uint16Size + msgp.Uint16Size + msgp.Uint32Size + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.ContentHeaders) * (msgp.Uint16Size))
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *storedRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Record.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Record")
@@ -10738,6 +11075,15 @@ func (z *storedRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.DirtyPosition)
 	o = msgp.AppendBool(o, z.IsRetained)
+	if z.Replaced == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Replaced.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Replaced")
+			return
+		}
+	}
 	return
 }
 
@@ -10774,6 +11120,25 @@ func (z *storedRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Replaced = nil
+		} else {
+			if z.Replaced == nil {
+				z.Replaced = new(replacedState)
+			}
+			bts, err = z.Replaced.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Replaced")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -10789,6 +11154,11 @@ func (z *storedRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *storedRecord) Msgsize() (s int) {
 	s = 1 + z.Record.Msgsize() + msgp.Uint64Size + msgp.BoolSize
+	if z.Replaced == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Replaced.Msgsize()
+	}
 	return
 }
 

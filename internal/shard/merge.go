@@ -33,11 +33,13 @@ type Merge struct {
 	IsCompleteCopy bool
 	// StoresCeilings makes an offer that waits for a body update the accessCeiling of its object.
 	StoresCeilings bool
+	// ReceivedAt is the receiver's wall clock in Unix milliseconds, if it is the primary. The rows that the merge changes then get a replacedState.
+	ReceivedAt int64
 }
 
 // GetClusterVersion implements release.VersionedCommand.
 func (m *Merge) GetClusterVersion() release.ClusterVersion {
-	if m.HoldEpoch != 0 || m.StoresCeilings {
+	if m.HoldEpoch != 0 || m.StoresCeilings || m.ReceivedAt != 0 {
 		return release.VersionSettledKeys
 	}
 	if m.HasUnits || len(m.Units) > 0 {
@@ -184,6 +186,8 @@ func (m *Merge) apply(tx *transaction) (any, error) {
 	}
 	tx.state.observeEpochAndRevision(m.Epoch, m.Revision)
 	tx.hold = holdRule{epoch: m.HoldEpoch, skipsMarkers: m.IsCompleteCopy}
+	tx.mergeTime = m.ReceivedAt
+	defer func() { tx.mergeTime, tx.rowsBeforeMerge = 0, nil }()
 	outcomes := make([]Outcome, len(m.Offers))
 	for index, units := 0, m.Units; index < len(m.Offers); {
 		tx.buffers.keyChanges.reset()

@@ -13,8 +13,9 @@ import (
 // storedRecord is the value of a record's row.
 type storedRecord struct {
 	Record        object.Record
-	DirtyPosition uint64 // Of the object's latest entry in the dirty list; 0 if it never had one.
-	IsRetained    bool   // A retained copy may share the content.
+	DirtyPosition uint64         // Of the object's latest entry in the dirty list; 0 if it never had one.
+	IsRetained    bool           // A retained copy may share the content.
+	Replaced      *replacedState // Nil unless a merge on the primary has changed the row. It needs release.VersionSettledKeys.
 }
 
 // recordRow is a record's row as loaded for a read or an update.
@@ -51,6 +52,7 @@ func (r *recordRow) loadStored(reader rowReader, key object.Key) error {
 	row, found, err := reader.Get(r.rowKey)
 	if r.exists, r.body = found, row.Body; found {
 		r.IsRetained = false // The first storage format lacks it.
+		r.Replaced = nil     // The decoder would overwrite that of the previous row.
 		err = decodeValue(r.rowKey, row, &r.storedRecord)
 		r.storedUsage = measureRecord(&r.Record)
 	} else {
@@ -90,6 +92,10 @@ func (tx *transaction) writeRecord(row *recordRow, record object.Record, time in
 // replaceRecord stores record in row. If that changes the content, it holds or releases
 // the previous content's blobs, and body becomes the inline body.
 func (tx *transaction) replaceRecord(row *recordRow, record *object.Record, body rowstore.Body) error {
+	replaced, err := tx.deriveReplacedState(row, record)
+	if err != nil {
+		return err
+	}
 	if err := tx.holdMarker(row, record); err != nil {
 		return err
 	}
@@ -104,7 +110,7 @@ func (tx *transaction) replaceRecord(row *recordRow, record *object.Record, body
 		tx.emptyRanges.recordCreation(row.key)
 	}
 	// record may share memory with the command, so row, which the next load overwrites, must not get it.
-	tx.buffers.replacement = storedRecord{Record: *record, DirtyPosition: row.DirtyPosition, IsRetained: row.IsRetained}
+	tx.buffers.replacement = storedRecord{Record: *record, DirtyPosition: row.DirtyPosition, IsRetained: row.IsRetained, Replaced: replaced}
 	tx.setRow(row.rowKey, &tx.buffers.replacement, row.body)
 	tx.setUsage(row, measureRecord(record))
 	if row.key.GetNamespace() == object.NamespaceKeyEdits || record.Content.Flags&object.ContentIsImplicitMarker != 0 {

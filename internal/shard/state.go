@@ -52,6 +52,8 @@ type state struct {
 
 	CeilingCount int64 // The number of objects with an accessCeiling.
 
+	LastReplacementTime int64 // The last replacedState.Time that was stored. Outside its window, no write reads those states.
+
 	prefixes prefixSummary `msg:"-"` // It rarely changes, so it has a row of its own.
 }
 

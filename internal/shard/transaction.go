@@ -27,6 +27,8 @@ type transaction struct {
 	hold            holdRule               // Of the current command.
 	changedSessions []topology.NodeID
 	packs           packCounters
+	mergeTime       int64                         // Merge.ReceivedAt of the current Merge; zero for other commands.
+	rowsBeforeMerge map[object.Key]rowBeforeMerge // Of the current Merge. See loadRowBeforeMerge.
 }
 
 // buffers are reused from one command to the next, because a batch copies what it is given.

@@ -54,6 +54,8 @@ func (w *Write) validate(bodySize int64) error {
 		return fmt.Errorf("operation %d cannot have versioning %d", w.Operation, w.Versioning)
 	case !w.Key.IsObject() && (w.Versioning != VersioningExact || !w.Key.IsVersion() || w.Key.IsCurrentVersion()):
 		return fmt.Errorf("key %q is in namespace %d, expected an object", w.Key.Name, w.Key.GetNamespace())
+	case w.Restated != nil && w.Operation != OperationPut && w.Operation != OperationEdit && w.Operation != OperationPutPart:
+		return fmt.Errorf("operation %d cannot have a RestatedState", w.Operation)
 	case !isComplete:
 		return fmt.Errorf("operation %d lacks its Record, UploadID or Part", w.Operation)
 	case w.isSelfCopy() && w.Versioning == VersioningOff:

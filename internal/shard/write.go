@@ -33,6 +33,13 @@ func (w *Write) executeRequest(tx *transaction, result *WriteResult) (WriteStatu
 	if revision, fenced := tx.fences[w.Key.Bucket]; fenced && w.Revision <= revision {
 		return StatusBucketFenced, nil
 	}
+	if w.mayRestateReplacedState(tx) {
+		return w.runCheckedOperation(tx, result)
+	}
+	return w.runOperation(tx, result)
+}
+
+func (w *Write) runOperation(tx *transaction, result *WriteResult) (WriteStatus, error) {
 	switch w.Operation {
 	case OperationPut, OperationDelete, OperationEdit:
 		if w.Packed != nil {

@@ -66,6 +66,8 @@ type Write struct {
 	IsACLDocument bool
 	// HoldEpoch is zero outside a hold period. Content from it or an earlier epoch that the write removes is held. It needs release.VersionSettledKeys.
 	HoldEpoch object.Epoch
+	// Restated, unless nil, is checked against what the drain has just replaced. It counts from release.VersionSettledKeys.
+	Restated *RestatedState
 
 	leaderClock object.ClockReading `msg:"-"` // See SetLeaderClock.
 }

@@ -165,6 +165,15 @@ func (g *Gateway) sendWrite(ctx context.Context, bucket Bucket, id topology.Shar
 	if err := write.setEditRules(lease); err != nil {
 		return WriteResult{}, err
 	}
+	if current.IsStrict { // It has given no stale answer, and must apply a write as stated.
+		write.Restated = nil
+	}
+	if err := bucket.checkPulledChange(&write.Write); err != nil {
+		return WriteResult{}, err
+	}
+	if write.needsSettledKey && write.IsKeyUnsettled {
+		return WriteResult{}, ErrRecordChanged
+	}
 	var inline []byte
 	if body != nil {
 		if body.stagedIn != 0 && body.stagedIn != address.Cluster {

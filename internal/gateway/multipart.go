@@ -49,7 +49,7 @@ func (g *Gateway) UploadPart(ctx context.Context, bucket Bucket, name string, id
 		return WriteResult{}, err
 	}
 	defer g.releaseBody(&stored)
-	write := g.newWrite(shard.OperationPutPart, bucket, name, Condition{})
+	write := g.newWrite(shard.OperationPutPart, bucket, name, Condition{Restated: body.Restated})
 	write.UploadID, write.Part = &id, &shard.UploadedPart{
 		Part:       object.Part{Blob: stored.blob, Size: stored.size, Number: number, Checksum: stored.digests.Checksum.Digest},
 		MD5:        stored.digests.MD5,

@@ -31,6 +31,16 @@ func (c *MultipartSelfCopy) HasVersionID() bool {
 	return slices.ContainsFunc(c.ranges, func(copied *SelfCopyRange) bool { return copied.HasVersionID })
 }
 
+func (c *MultipartSelfCopy) describeRestatedState() *RestatedState {
+	lacksCondition := slices.ContainsFunc(c.ranges, func(copied *SelfCopyRange) bool { return !copied.HasCondition })
+	restated := &RestatedState{NamesContent: !lacksCondition, NamesCurrentVersion: c.Condition.NamesCurrentVersion()}
+	if c.HasVersionID() {
+		id := c.Source.GetVersionID()
+		restated.Version, restated.Source = id.Version, id.Source
+	}
+	return restated
+}
+
 // isSourceCurrent reports whether Source has the bytes of every part, and is the version that any part named.
 func (c *MultipartSelfCopy) isSourceCurrent() bool {
 	content := &c.Source.Content
@@ -67,12 +77,17 @@ func (g *Gateway) completeSelfCopy(ctx context.Context, bucket Bucket, write *pe
 		return WriteResult{}, err
 	}
 	isSourceCurrent := selfCopy.isSourceCurrent()
+	if isSourceCurrent {
+		write.Restated = selfCopy.describeRestatedState()
+		selfCopy.Condition.Restated = write.Restated
+	}
 	switch {
 	case !isSourceCurrent && !selfCopy.wasSettled(configuration.Epoch):
 		return WriteResult{}, errSelfCopySourceReplaced
 	case !isSourceCurrent, write.Record.Content.Size != selfCopy.Source.Content.Size:
 		return g.commitPut(ctx, bucket, write, nil)
 	case !bucket.isKeyUnsettled(configuration, name, configuration.Epoch):
+		write.needsSettledKey = true
 		return g.commitPut(ctx, bucket, write, nil)
 	}
 	result, err := runSelfCopy(selfCopy)

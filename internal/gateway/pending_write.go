@@ -16,6 +16,8 @@ type pendingWrite struct {
 	edit         Edit
 	found        *object.Record // The record that authorized edit, or nil.
 	selfCopy     *SelfCopy
+	// needsSettledKey makes the request start again if a failover has followed the read that found its key settled.
+	needsSettledKey bool
 }
 
 func (write *pendingWrite) hasKeyUnits() bool { return write.ClusterVersion >= release.VersionKeyUnits }

@@ -11,11 +11,11 @@ import (
 // PullRecorder records whether the operations of one request waited for objects to be pulled
 // from the other cluster. It is safe for concurrent use.
 type PullRecorder struct {
-	results  atomic.Uint32
-	pending  atomic.Pointer[pendingRead] // The latest.
-	settled  atomic.Pointer[settledRead] // The latest.
-	unpulled atomic.Pointer[object.Record]
-	limited  atomic.Pointer[limitedRead] // The latest.
+	results atomic.Uint32
+	pending atomic.Pointer[pendingRead] // The latest.
+	settled atomic.Pointer[settledRead] // The latest.
+	change  atomic.Pointer[pulledChange]
+	limited atomic.Pointer[limitedRead] // The latest.
 }
 
 // pendingRead is a read whose record will be replaced once a body has arrived from the other cluster.
@@ -33,16 +33,6 @@ func (r *PullRecorder) FindPending(bucket Bucket, name string, id object.Version
 		}
 	}
 	return nil
-}
-
-// GetUnpulled returns the record that the first read which waited for a pull would have
-// returned without it, or nil if that had no content. The request must have read only one object.
-func (r *PullRecorder) GetUnpulled() *object.Record { return r.unpulled.Load() }
-
-func (b Bucket) recordUnpulled(record *object.Record) {
-	if record != nil && record.HasContent() && b.Pulls != nil {
-		b.Pulls.unpulled.CompareAndSwap(nil, record)
-	}
 }
 
 // HasPulled reports whether any operation waited for a pull.

@@ -213,7 +213,7 @@ func (g *Gateway) readRecord(ctx context.Context, bucket Bucket, key object.Key,
 		bucket.recordPull(reply.Pull)
 		bucket.recordPending(key, reply.Pending)
 		bucket.recordAccessLimits(key, reply.AccessLimits)
-		bucket.recordUnpulled(reply.Unpulled)
+		bucket.recordPulledChange(g.control.GetConfiguration(), key, &reply.ObjectReply)
 		return readEvidence{reply.Revision, reply.settledEpoch}, err
 	})
 	return reply, err

@@ -29,6 +29,7 @@ type Body struct {
 	DatedSource DatedSource
 	// SelfCopyRange is set in a part that was copied from the upload's own key.
 	SelfCopyRange *SelfCopyRange
+	Restated      *RestatedState // Set together with SelfCopyRange.
 }
 
 // DatedSource identifies the source of a part. A completion refuses parts that name one source and have different contents.
@@ -69,6 +70,7 @@ type Condition struct {
 	// as an authorization. The write fails with ErrRecordChanged unless the
 	// object is unchanged.
 	Observed *object.Record
+	Restated *RestatedState // Set if the write may repeat what its client has read of the key.
 }
 
 // Edit replaces the metadata registers named in Registers.

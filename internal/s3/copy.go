@@ -8,6 +8,7 @@ import (
 	"github.com/epochstore/epochstore/internal/bucket/policy"
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/s3/auth"
 	"github.com/epochstore/epochstore/internal/s3/checksum"
 	"github.com/epochstore/epochstore/internal/s3/s3error"
@@ -24,7 +25,6 @@ type copySource struct {
 	versionID       string
 	hasVersionID    bool
 	namesCurrent    bool // The copy is a header edit of the current version, which versionID only binds.
-	namesReplaced   bool // It was such an edit until its own pull replaced that version.
 }
 
 // copyOptions holds the headers of CopyObject that describe the destination.
@@ -45,6 +45,9 @@ func copyObject(r *request) error {
 	}
 	options, err := r.parseCopyOptions()
 	if err != nil {
+		return err
+	}
+	if options.condition.Restated, err = r.describeSelfCopy(&source, &options); err != nil {
 		return err
 	}
 	var result gateway.WriteResult
@@ -95,18 +98,16 @@ func (r *request) copyOntoItself(source *copySource, options *copyOptions) (gate
 		return gateway.WriteResult{}, err
 	}
 	sourceAccess := access{action: policy.GetObject, key: r.key}
-	mayPull := options.condition.IfMatch != "" && r.server.control.GetConfiguration().HasUndrainedEpoch() // selectSelfCopyGrants needs a read to do that.
-	hasPulled := r.pulls.GetUnpulled() != nil                                                             // By the read in copyVersionOntoItself.
-	if mayPull || hasPulled || r.mayRestoreVersion(source) || r.bucket.Policy != nil || r.bucket.RequiresGrantForOwnership() || r.authorizeAccess(sourceAccess) != nil || source.conditions != (readConditions{}) || options.algorithm != nil {
+	// Before release.VersionSettledKeys, only a read shows the grants that the pull of a conditional write replaces.
+	configuration := r.server.control.GetConfiguration()
+	mayPull := options.condition.IfMatch != "" && configuration.HasUndrainedEpoch() && configuration.ClusterVersion < release.VersionSettledKeys
+	if mayPull || r.mayRestoreVersion(source) || r.bucket.Policy != nil || r.bucket.RequiresGrantForOwnership() || r.authorizeAccess(sourceAccess) != nil || source.conditions != (readConditions{}) || options.algorithm != nil {
 		record, err := r.readForEdit(sourceAccess)
 		if err == nil {
 			err = source.conditions.checkRecord(record)
 		}
 		if err != nil {
 			return gateway.WriteResult{}, err
-		}
-		if r.hasPulledOtherSource(source, record) {
-			return gateway.WriteResult{}, gateway.ErrPreconditionFailed
 		}
 		if !options.replacesTags {
 			options.metadata.Tags, options.metadata.AlternativeTags = record.Tags.Values, record.Tags.Alternatives
@@ -124,9 +125,6 @@ func (r *request) copyOntoItself(source *copySource, options *copyOptions) (gate
 	}
 	if err := r.authorizeDestination(options, options.metadata); err != nil {
 		return gateway.WriteResult{}, err
-	}
-	if record := options.condition.Observed; record != nil {
-		options.metadata.Grants = r.selectSelfCopyGrants(options.metadata.Grants, source, record)
 	}
 	return r.editObject(r.makeSelfCopyEdit(source, options, options.condition.Observed), options.condition)
 }
@@ -150,14 +148,10 @@ func (r *request) copyToOtherKey(source *copySource, options *copyOptions) (gate
 		return gateway.WriteResult{}, err
 	}
 	isSameKey := r.isSameKey(source)
-	if source.namesReplaced || isSameKey && r.hasPulledOtherSource(source, record) {
-		return gateway.WriteResult{}, gateway.ErrPreconditionFailed
-	}
 	options.algorithm = cmp.Or(options.algorithm, checksum.FindAlgorithm(record.Content.Checksum.Algorithm))
 	var result gateway.WriteResult
 	err = r.copyRange(stored, byteRange{0, record.Content.Size}, options.checksumClaim, func(body gateway.Body) (err error) {
 		if isSameKey && (!source.hasVersionID || source.namesCurrent) {
-			metadata.Grants = r.selectSelfCopyGrants(metadata.Grants, source, record)
 			selfCopy := gateway.SelfCopy{Source: record, DrainedThrough: drainedThrough, Edit: r.makeSelfCopyEdit(source, options, record)}
 			result, err = r.reportWrite(r.server.gateway.AddSelfCopy(r.server.ctx, r.bucket, r.key, selfCopy, body, metadata, options.condition))
 		} else {

@@ -41,54 +41,11 @@ func (r *request) readForEdit(needed access) (*object.Record, error) {
 			return nil, err
 		}
 	}
-	if r.versionID == object.NullVersionID && !conditions.namesContent() && r.hasPulledOtherContent(record) ||
-		r.mayNameOtherContent(configuration, record, conditions) ||
+	if r.mayNameOtherContent(configuration, record, conditions) ||
 		r.mayNameOtherContent(configuration, record, parseReadConditions(r.Headers, copySourceHeader+"-if-")) {
 		return nil, gateway.ErrPreconditionFailed
 	}
 	return record, conditions.checkRecord(record)
-}
-
-// hasPulledOtherContent reports whether the request's own pull has brought the content of record, which its user thus cannot have seen.
-func (r *request) hasPulledOtherContent(record *object.Record) bool {
-	unpulled := r.pulls.GetUnpulled()
-	return unpulled != nil && unpulled.Content.Version != record.Content.Version
-}
-
-// hasPulledOtherSource is hasPulledOtherContent for a self-copy that identifies record by its version ID alone.
-func (r *request) hasPulledOtherSource(source *copySource, record *object.Record) bool {
-	unpulled, destination := r.pulls.GetUnpulled(), readConditions{ifMatch: r.Headers.Get("if-match")}
-	switch {
-	case unpulled == nil || !source.hasVersionID || source.conditions.namesContent(), destination.namesContent() && destination.checkRecord(record) == nil:
-		return false
-	case unpulled.GetVersionID() == record.GetVersionID():
-		return r.hasPulledOtherContent(record)
-	}
-	// unpulled was the current version, so an older epoch's null version above it came with the pull.
-	content := record.Content.Version
-	return record.GetVersionID() == object.NullVersionID && content.Epoch < r.readRole.Epoch && content.After(unpulled.Content.Version)
-}
-
-// selectSelfCopyGrants returns the grants of record if requested only restates those that the request's own pull has replaced.
-func (r *request) selectSelfCopyGrants(requested object.Grants, source *copySource, record *object.Record) object.Grants {
-	if unpulled := r.findUnpulledSource(source); unpulled != nil && requested.Restates(unpulled.ACL.Grants, r.bucket.GetEffectiveOwner(unpulled.Content.Owner)) {
-		return record.ACL.Grants
-	}
-	return requested
-}
-
-// findUnpulledSource returns the record from before a self-copy's own pull, or nil if there is none, or if the copy names other content.
-func (r *request) findUnpulledSource(source *copySource) *object.Record {
-	unpulled := r.pulls.GetUnpulled()
-	if unpulled == nil || source.hasVersionID && source.versionID != r.bucket.FormatVersionID(r.key, unpulled.GetVersionID()) {
-		return nil
-	}
-	for _, conditions := range [...]readConditions{source.conditions, {ifMatch: r.Headers.Get("if-match")}} {
-		if conditions.checkRecord(unpulled) != nil {
-			return nil
-		}
-	}
-	return unpulled
 }
 
 // mayNameOtherContent is mayNameUndrainedContent for an edit, which also refuses a date that several contents share.
@@ -113,6 +70,9 @@ func (r *request) editObject(edit gateway.Edit, condition gateway.Condition) (ga
 	edit.IsBound = edit.IsBound || conditions.namesContent() || r.versionID == object.NullVersionID // No other version changes its content.
 	edit.HasDateCondition = edit.HasDateCondition || conditions.dependsOnDate()
 	edit.VersionID = r.versionID
+	if !edit.Registers.Has(object.HeadersRegister) { // A self-copy has described itself.
+		condition.Restated = r.describeEdit(edit.Registers, conditions)
+	}
 	result, err := r.reportWrite(r.server.gateway.EditObject(r.server.ctx, r.bucket, r.key, edit, condition))
 	if err == nil {
 		r.addVersionsHeader(result.Versions)

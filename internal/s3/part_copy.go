@@ -40,9 +40,13 @@ func copyPart(r *request) error {
 	if err != nil {
 		return err
 	}
+	restated, err := r.describeRestatedState(&source)
+	if err != nil {
+		return err
+	}
 	var result gateway.WriteResult
 	err = r.copyRange(stored, selected, claim, func(body gateway.Body) (err error) {
-		body.DatedSource, body.SelfCopyRange = source.describeDatedSource(&stored.Record), selfCopyRange
+		body.DatedSource, body.SelfCopyRange, body.Restated = source.describeDatedSource(&stored.Record), selfCopyRange, restated
 		result, err = r.reportWrite(r.server.gateway.UploadPart(r.server.ctx, r.bucket, r.key, upload.ID, number, body))
 		return err
 	})

@@ -143,9 +143,6 @@ func (r *request) copyVersionOntoItself(source *copySource, options *copyOptions
 		}
 		if mayEditCurrent && err == nil && source.versionID == r.bucket.FormatVersionID(r.key, current.GetVersionID()) {
 			source.namesCurrent = r.isAllowed(r.bucket, access{action: policy.GetObject, key: r.key, record: &current})
-		} else if mayEditCurrent {
-			unpulled := r.findUnpulledSource(source)
-			source.namesReplaced = unpulled != nil && unpulled.HasContent()
 		}
 	}
 	return r.copyToOtherKey(source, options)

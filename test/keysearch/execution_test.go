@@ -12,6 +12,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/tools/s3client"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -191,8 +192,12 @@ func (e *execution) deliverMessage(delivered *message) {
 	e.observeCluster(delivered.sender.GetPeer())
 }
 
-func (e *execution) observeCluster(site topology.Site) {
+func (e *execution) observeCluster(site topology.Site) { e.observeChange(site, true) }
+
+// observeChange checks site. isMerge is false after a write that it has committed.
+func (e *execution) observeChange(site topology.Site, isMerge bool) {
 	versions := e.readVersions(site)
+	e.recordReplacedGrants(site, versions, isMerge)
 	e.logTrace("    %s holds %v", site, versions)
 	e.checkCluster(site, versions)
 	e.checkAccess(site)
@@ -274,6 +279,9 @@ func (e *execution) runWrite(s *step) (isCommitted bool) {
 	if e.describeUnsettledWrite(w); w.restatesDigest() {
 		request.Headers = append(request.Headers, s3client.Header{Name: digestHeader, Value: strconv.Itoa(w.found.digest)})
 	}
+	if s.isMultipart && e.control.configuration.Load().ClusterVersion >= release.VersionSettledKeys { // Before, it is an upload.
+		request = e.startMultipartCopy(w, request)
+	}
 	response := e.sendRequest(cmp.Or(s.user, ownerName), request, w.namedID)
 	e.checkWriteStatus(w, response, e.canPull)
 	if isCommitted = response.CheckStatus() == nil; isCommitted {
@@ -281,6 +289,7 @@ func (e *execution) runWrite(s *step) (isCommitted bool) {
 			w.version = require.Value(object.ParseVersion(string(response.Header.Peek("x-epochstore-version"))))
 		}
 		w.addedID = require.Value(e.getKey().ParseVersionID(cmp.Or(string(response.Header.Peek("x-amz-version-id")), "null")))
+		e.describeCommittedCopy(w)
 		e.recordWrite(w)
 		// While earlier offers are in flight, a primary may end a backlog at any version. Otherwise a hot key would never ship.
 		// A purge covers many keys, so it ships by itself.
@@ -288,7 +297,7 @@ func (e *execution) runWrite(s *step) (isCommitted bool) {
 			e.recordCut()
 		}
 	}
-	if e.observeCluster(w.site); !isCommitted && !e.canPull && !slices.EqualFunc(e.shown[w.site], shown, version.isEqual) {
+	if e.observeChange(w.site, !isCommitted); !isCommitted && !e.canPull && !slices.EqualFunc(e.shown[w.site], shown, version.isEqual) {
 		e.reportViolation(propertyAvailability, "%s failed, and changed %v to %v", s.name, shown, e.shown[w.site])
 	}
 	return isCommitted

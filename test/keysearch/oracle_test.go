@@ -94,7 +94,8 @@ type committedWrite struct {
 	epoch                           object.Epoch
 	mayHaveVersions, mayBeUnsettled bool
 	// reset is the self-copy that made a shared object private, if this write is that copy, repeats it, or restates the grants that it removed.
-	reset *committedWrite
+	reset       *committedWrite
+	losesGrants bool // See describeCommittedCopy.
 }
 
 type singleStore struct {
@@ -285,8 +286,9 @@ func (s *singleStore) restrictVersions(first, end int, w *committedWrite) {
 }
 
 // setsACL holds an exception: a self-copy that restates the grants which it found does not grant them again.
+// Nor does one that restates those which the drain has just replaced.
 func (w *committedWrite) setsACL() bool {
-	return w.action == actionSetACL || w.action == actionCopy && (w.acl == aclPrivate || w.acl != w.found.acl)
+	return w.action == actionSetACL || (w.action == actionCopy && !w.losesGrants && (w.acl == aclPrivate || w.acl != w.found.acl))
 }
 
 // hasSameACL reports whether v, a version in the oracle, still has the ACL of found, which a cluster showed.

@@ -51,6 +51,7 @@ type checker struct {
 	shown       [topology.ClusterB + 1]versionList // The last state of each cluster.
 	received    map[receipt]bool
 	violation   *violation // The first one.
+	replaced    [topology.ClusterB + 1]replacedGrants
 
 	hasSkippedEpoch bool // A forced failover has skipped one, so no pull settles the key.
 	needsLegacyRun  bool // See outcome.

@@ -16,6 +16,10 @@ var removedVersionSteps = strings.Repeat("put-public delete@1 ", 32)
 
 // regressions holds counterexamples of earlier logic. Most lie beyond the default bounds.
 var regressions = map[string]string{
+	"a self-copy restates the grants that its drain has revoked":          "put-public | set-private failover collect copy-public",
+	"a self-copy publishes the upload that has just drained":              "enable put-public | put-private failover collect copy-public",
+	"a document restates the grants that the drain has revoked":           "put-public suspend | failover put-private failover copy-private to-standby@1 pull document-public",
+	"a multipart self-copy supersedes an unshipped delete":                "put-public | delete failover multipart-copy-private",
 	"a pull exposes a removed version":                                    "enable put-public put-public | delete@1 delete@1 failover pull",
 	"a revocation misses the version beneath":                             "enable put-public put-public | delete@1 failover set-private",
 	"a former grantee publishes new content":                              "put-guest | put-private failover guest-set-public+guest",

@@ -63,6 +63,7 @@ type step struct {
 	isDated       bool // With isBound: If-Unmodified-Since with the date that the primary shows, instead of If-Match.
 	replacesTags  bool // Of a self-copy.
 	copiesDigest  bool // A self-copy restates the digest header that the primary shows.
+	isMultipart   bool // A self-copy is a multipart upload.
 	isDocument    bool // An ACL edit has its grants in the body.
 	// position selects the primary's nth newest version, or the sender's nth message. Zero stands for no version ID.
 	position      int
@@ -112,6 +113,7 @@ func defineSteps() history {
 		addStep(step{action: actionPut, acl: grants, baseSize: deferredBodySize}, "put-deferred-%s", grants)
 		addStep(step{action: actionPut, acl: grants, baseSize: chunkedBodySize}, "put-chunked-%s", grants)
 		addStep(step{action: actionCopy, acl: grants}, "copy-%s", grants)
+		addStep(step{action: actionCopy, acl: grants, isMultipart: true}, "multipart-copy-%s", grants)
 		addStep(step{action: actionCopy, acl: grants, isBound: true}, "bound-copy-%s", grants)
 		addStep(step{action: actionCopy, acl: grants, isBound: true, isDated: true}, "dated-copy-%s", grants)
 		addStep(step{action: actionCopy, acl: grants, isBound: true, isDated: true, replacesTags: true}, "dated-tagging-copy-%s", grants)

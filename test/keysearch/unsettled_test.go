@@ -67,7 +67,8 @@ func (w *committedWrite) restatesDigest() bool { return w.copiesDigest && w.foun
 // mayRefuse reports whether response is a refusal that the rules for an unsettled key allow for w.
 func (c *checker) mayRefuse(w *committedWrite, response *s3client.Response, canPull bool) bool {
 	if response.Header.StatusCode() == http.StatusPreconditionFailed { // The drain may just have replaced the restated grants.
-		return w.restatesReset() && slices.ContainsFunc(c.writes, func(other *committedWrite) bool { return other.site != w.site && other.label > c.cuts[0] })
+		isPeerWrite := func(other *committedWrite) bool { return other.site != w.site && other.label > c.cuts[0] }
+		return c.mayRefuseReplacedGrants(w) || (w.restatesReset() && slices.ContainsFunc(c.writes, isPeerWrite))
 	}
 	isSettledByPull := canPull && string(response.Header.Peek(pulledHeader)) != "incomplete" && !c.hasSkippedEpoch
 	switch {

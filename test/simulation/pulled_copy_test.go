@@ -1,13 +1,10 @@
 package simulation
 
 import (
-	"fmt"
 	"net/http"
 	"testing"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/testutil/knownbug"
-	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/tools/s3client"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -133,18 +130,10 @@ func TestSelfCopyOfANullVersionBeneathAMarkerFailsIfItsPullReplacesIt(t *testing
 		f.putResource("", "versioning=", "<VersioningConfiguration><Status>Suspended</Status></VersioningConfiguration>")
 		resume := f.failOverWithStalledDrain(func() { f.sendPut("photo", "", []byte("unshipped")) })
 		f.enableVersioning()
-		client := require.Value(s3client.New(f.config.GetEndpoints(topology.ClusterB)[0], f.client))
-		defer client.CloseIdleConnections()
-		var response s3client.Response
-		request := s3client.Request{Method: http.MethodPut, Bucket: "simulation", Key: "photo", Headers: makeSelfCopyHeaders("photo", "versionId=null", publicACLHeader)}
-		require.NoError(f.t, client.Do(&request, &response))
+		request := s3client.Request{Method: http.MethodPut, Key: "photo", Headers: makeSelfCopyHeaders("photo", "versionId=null", publicACLHeader)}
+		f.requireStatus(topology.ClusterB, request, http.StatusPreconditionFailed, "the self-copy that pulls other content")
 		resume()
-		var violation error
-		if status := response.Header.StatusCode(); status != http.StatusPreconditionFailed {
-			f.requireOtherUserStatus("photo", "", http.StatusOK)
-			violation = fmt.Errorf("the self-copy has status %d and published the private upload, expected 412", status)
-		}
-		knownbug.ExpectFailure(f.t, "fix37-01", violation)
+		f.requireOtherUserStatus("photo", "", http.StatusForbidden)
 	})
 }
 

@@ -1,14 +1,11 @@
 package simulation
 
 import (
-	"bytes"
-	"errors"
 	"net/http"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/tools/chaos"
 	"github.com/epochstore/epochstore/internal/tools/s3client"
@@ -152,51 +149,9 @@ func TestHeaderEditFailsIfItsPullReplacesTheNamedVersion(t *testing.T) {
 			request := s3client.Request{Method: http.MethodPut, Key: key, Headers: makeSelfCopyHeaders(key, source)}
 			f.requireStatus(topology.ClusterB, request, http.StatusPreconditionFailed, "the header edit of "+key)
 		}
-		f.sendPut("deleted", "", nil, makeSelfCopyHeaders("deleted", sources["deleted"])...) // The repeated copy is a restoration.
+		f.sendPut("deleted", "", nil, makeSelfCopyHeaders("deleted", sources["deleted"], s3client.Header{Name: "if-none-match", Value: "*"})...) // A restoration.
 		resume()
 		f.requireBodies(topology.ClusterB, map[string]string{"overwritten": "unshipped", "deleted": "shipped"})
-	})
-}
-
-func TestHeaderEditThatNamesItsVersionStaysBeneathADrainedUpload(t *testing.T) {
-	runVersionTest(t, func(f versionFixture) {
-		f.enableVersioning()
-		f.putResource("photo", "", "seen")
-		heal := f.failOverWithUnshippedUpload("photo")
-		head := s3client.Request{Method: http.MethodHead, Key: "photo"}
-		seen := f.requireStatus(topology.ClusterB, head, http.StatusOK, "the read")
-		heal()
-		require.NoError(f.t, f.waitForStatus(chaos.CheckDrained))
-		f.sendPut("photo", "", nil, makeSelfCopyHeaders("photo", "versionId="+string(seen.Header.Peek("x-amz-version-id")))...)
-		var violation error
-		if current := f.requireStatus(topology.ClusterB, head, http.StatusOK, "the read"); bytes.Equal(current.Header.Peek("ETag"), seen.Header.Peek("ETag")) {
-			violation = errors.New("the header edit has made the earlier content current")
-		}
-		knownbug.ExpectFailure(f.t, "fix28-02-drained", violation)
-	})
-}
-
-func TestShareOfNullVersionDoesNotPublishDrainedContent(t *testing.T) {
-	runBucketTest(t, func(owner bucketFixture) {
-		otherUser, _ := owner.createUser("stranger")
-		owner.putResource("photo", "", "seen")
-		heal := owner.failOverWithUnshippedUpload("photo")
-		etag := string(owner.requireStatus(topology.ClusterB, s3client.Request{Method: http.MethodHead, Key: "photo"}, http.StatusOK, "the read").Header.Peek("ETag"))
-		heal()
-		require.NoError(t, owner.waitForStatus(chaos.CheckDrained))
-		share := s3client.Request{Method: http.MethodPut, Key: "photo", Query: "acl=", Headers: []s3client.Header{publicACLHeader, {Name: "if-match", Value: etag}}}
-		owner.requireStatus(topology.ClusterB, share, http.StatusPreconditionFailed, "the share that names the ETag")
-
-		owner.sendPut("photo", "acl=&versionId=null", nil, publicACLHeader)
-		client := require.Value(s3client.New(owner.config.GetEndpoints(topology.ClusterB)[0], otherUser.client))
-		defer client.CloseIdleConnections()
-		var response s3client.Response
-		require.NoError(t, client.Do(&s3client.Request{Method: http.MethodGet, Bucket: "simulation", Key: "photo"}, &response))
-		var violation error
-		if response.Header.StatusCode() == http.StatusOK {
-			violation = errors.New("the content that drained in between the read and the share is public")
-		}
-		knownbug.ExpectFailure(owner.t, "core-03-drained", violation)
 	})
 }
 

@@ -16,7 +16,9 @@ func (c *keyChecker) checkSelfCopies() {
 		switch {
 		case current.isRevealed || !write.Kind.IsSelfCopy():
 		case write.hasKeptACL():
-			if kept := c.findCommit(write.Versions[ACLIndex]); acl == 0 || kept != nil && kept.known.Has(object.ACLRegister) && kept.values[ACLIndex] != acl {
+			kept := c.findCommit(write.Versions[ACLIndex])
+			isKeptKnown := kept != nil && kept.known.Has(object.ACLRegister)
+			if acl == 0 || (isKeptKnown && !c.mayKeepACL(write, kept.values[ACLIndex])) {
 				c.addViolation(RuleSelfCopy, "%v left an ACL whose grants it does not restate", write)
 			}
 		case acl == 0 || previous == nil || previous.isRevealed || previous.mayBeBound || previous.version.GetEpoch() != current.version.GetEpoch():

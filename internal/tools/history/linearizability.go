@@ -32,13 +32,14 @@ func (s modelState) isAbsent() bool {
 }
 
 // applyOperation reports whether operation is possible in s, and returns the state after it.
-func (s modelState) applyOperation(operation *Operation) (bool, modelState) {
+// mayLoseGrants is the result of mayRestateReplacedGrants.
+func (s modelState) applyOperation(operation *Operation, mayLoseGrants bool) (bool, modelState) {
 	registers, values := operation.Observed, operation.Values
 	switch {
 	case operation.Outcome == NotFound:
 		registers, values = object.ContentRegister, Values{}
 	case operation.Kind.IsWrite():
-		return s.applyWrite(operation)
+		return s.applyWrite(operation, mayLoseGrants)
 	case s.isAbsent():
 		return false, s
 	}
@@ -53,15 +54,18 @@ func (s modelState) applyOperation(operation *Operation) (bool, modelState) {
 	return true, s
 }
 
-func (s modelState) applyWrite(write *Operation) (bool, modelState) {
+func (s modelState) applyWrite(write *Operation, mayLoseGrants bool) (bool, modelState) {
 	if write.Kind.IsEdit() && s.isAbsent() {
 		// A node can learn later than another that the older epochs have drained.
 		return write.Outcome == Unknown || write.Kind.canEditAbsentKey() && !write.IsDrained && !s.isDeleted, s
 	}
 	registers, isACLKnown := write.GetWrittenRegisters(), s.known.Has(object.ACLRegister)
+	mayStayPrivate := mayLoseGrants && isACLKnown && s.values[ACLIndex] == PrivateACL
 	switch {
-	case write.hasKeptACL() && isACLKnown && s.values[ACLIndex] != write.Values[ACLIndex]:
+	case write.hasKeptACL() && isACLKnown && s.values[ACLIndex] != write.Values[ACLIndex] && !mayStayPrivate:
 		return false, s
+	case write.Outcome == Unknown && mayStayPrivate:
+		registers, s.known = registers&^object.ACLRegister, s.known&^object.ACLRegister
 	case write.Kind.IsSelfCopy() && write.Outcome == Unknown && write.Values[ACLIndex] != 0 && !isACLKnown:
 		registers &^= object.ACLRegister // It may have restated grants that a drain then replaces.
 	case !write.Kind.IsEdit():
@@ -87,7 +91,12 @@ func (s modelState) setRegisters(registers object.Registers, values Values) mode
 // checkLinearizability searches, for each epoch, for a sequential order of the
 // primary's operations. It compares values only, so it holds even if the server misreports versions.
 func (c *keyChecker) checkLinearizability() {
-	epochs := map[object.Epoch][]porcupine.Operation{}
+	epochs, mayLoseGrants := map[object.Epoch][]porcupine.Operation{}, map[*Operation]bool{}
+	for _, operation := range slices.Concat(c.answered, c.unknown) {
+		if operation.hasKeptACL() || operation.Outcome == Unknown {
+			mayLoseGrants[operation] = c.mayRestateReplacedGrants(operation)
+		}
+	}
 	for _, operation := range c.answered {
 		if epoch := getClaimedEpoch(operation); epoch != 0 {
 			epochs[epoch] = append(epochs[epoch], porcupine.Operation{Input: operation, Call: int64(operation.Start), Return: int64(operation.End)})
@@ -108,7 +117,8 @@ func (c *keyChecker) checkLinearizability() {
 				if remainingSteps--; remainingSteps < 0 {
 					return false, state
 				}
-				return state.(modelState).applyOperation(input.(*Operation))
+				operation := input.(*Operation)
+				return state.(modelState).applyOperation(operation, mayLoseGrants[operation])
 			},
 		}
 		switch {

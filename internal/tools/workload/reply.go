@@ -67,7 +67,9 @@ func (e *exchange) classifyReply(kind history.Kind) history.Outcome {
 		return history.Unknown
 	case status/100 == 2, status == http.StatusNotModified && kind == history.Head && e.driver.options.RevalidatesDates:
 		return history.Succeeded
-	case status == http.StatusServiceUnavailable, status == http.StatusInsufficientStorage, status == http.StatusPreconditionFailed && kind.IsBound():
+	case status == http.StatusServiceUnavailable, status == http.StatusInsufficientStorage:
+		return history.Refused
+	case status == http.StatusPreconditionFailed && (kind.IsBound() || kind.IsSelfCopy()):
 		return history.Refused
 	case status == http.StatusInternalServerError:
 		return history.Unknown

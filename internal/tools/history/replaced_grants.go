@@ -1,0 +1,52 @@
+package history
+
+import (
+	"net/http"
+	"slices"
+	"time"
+)
+
+// replacedGrantsWindow is how long after the drain a self-copy may count as based on the ACL from before it:
+// the product's two minutes, and as much again, because the clocks of two leaders may differ.
+const replacedGrantsWindow = 4 * time.Minute
+
+// mayRestateReplacedGrants reports whether write is a self-copy whose grants a write of an earlier epoch may
+// have just replaced as it drained. Such a copy leaves a private ACL alone, and gets 412 beside other grants.
+func (c *keyChecker) mayRestateReplacedGrants(write *Operation) bool {
+	acl := write.Values[ACLIndex]
+	if !write.Kind.IsSelfCopy() || acl == PrivateACL {
+		return false
+	}
+	var wasGranted, wasReplaced bool
+	for _, operations := range [...][]*Operation{c.answered, c.unknown} {
+		for _, other := range operations {
+			isLongDrained := other.IsPrimary && other.IsDrained && other.Epoch == write.Epoch && other.End+replacedGrantsWindow < write.Start
+			if isLongDrained {
+				return false
+			}
+			if other == write || other.Start > write.End || !other.Kind.GetWrittenRegisters().Has(1<<ACLIndex) {
+				continue
+			}
+			// The reply to a write of unknown outcome may name no epoch, or another than that of its commit.
+			mayBeEarlierEpoch := other.Outcome == Unknown || write.Outcome == Unknown || other.GetLatestVersion().GetEpoch() < write.Epoch
+			wasGranted = wasGranted || other.Values[ACLIndex] == acl
+			wasReplaced = wasReplaced || (other.Values[ACLIndex] != acl && mayBeEarlierEpoch)
+		}
+	}
+	return wasGranted && wasReplaced && write.Epoch != 1
+}
+
+// mayKeepACL reports whether the self-copy write may leave the ACL register alone while that has the value acl.
+func (c *keyChecker) mayKeepACL(write *Operation, acl Value) bool {
+	return acl == write.Values[ACLIndex] || (acl == PrivateACL && c.mayRestateReplacedGrants(write))
+}
+
+// checkRefusedSelfCopies checks that only replaced grants make a self-copy without a condition fail with 412.
+func (c *keyChecker) checkRefusedSelfCopies() {
+	index := slices.IndexFunc(c.refused, func(write *Operation) bool {
+		return write.Kind == ReplaceHeaders && write.Status == http.StatusPreconditionFailed && !c.mayRestateReplacedGrants(write)
+	})
+	if index >= 0 {
+		c.addViolation(RuleSelfCopy, "%v has no condition, and restates no grants that a drain has just replaced", c.refused[index])
+	}
+}

@@ -1,0 +1,90 @@
+package keysearch
+
+import (
+	"net/http"
+	"slices"
+	"strconv"
+
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
+	"github.com/epochstore/epochstore/internal/testutil/require"
+	"github.com/epochstore/epochstore/internal/tools/s3client"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// The oracle's rules for grants that the drain has just replaced. Every history is shorter than the window in which they count.
+
+// replacedGrants is what the merges of one cluster have done to the ACLs that it showed.
+type replacedGrants struct {
+	hasMerged bool // A merge has changed the key while the cluster was the primary.
+	wasShown  [aclPublic | aclGuest + 1]bool
+	// latest is the ACL that the last change removed from the current version, if that was such a merge. Otherwise it is aclPrivate.
+	latest acl
+}
+
+// recordReplacedGrants must precede checkCluster. isMerge says that no write of site can have caused actual.
+func (e *execution) recordReplacedGrants(site topology.Site, actual versionList, isMerge bool) {
+	replaced := &e.replaced[site]
+	if slices.EqualFunc(e.shown[site], actual, version.isEqual) && isMerge {
+		return
+	}
+	for _, v := range actual {
+		replaced.wasShown[v.acl] = true
+	}
+	replaced.latest = aclPrivate
+	if isMerge && site == e.control.getPrimary() && e.control.configuration.Load().ClusterVersion >= release.VersionSettledKeys {
+		replaced.hasMerged = true
+		if before, after := e.shown[site].getVersion(object.CurrentVersionID), actual.getVersion(object.CurrentVersionID); after.body != 0 && before.acl != after.acl {
+			replaced.latest = before.acl
+		}
+	}
+}
+
+// mayRestateReplacedGrants reports whether a merge may have replaced the grants that w states.
+func (c *checker) mayRestateReplacedGrants(w *committedWrite) bool {
+	replaced := &c.replaced[w.site]
+	return replaced.hasMerged && replaced.wasShown[w.acl] && w.acl != aclPrivate && w.acl != w.found.acl
+}
+
+// mayRefuseReplacedGrants reports whether w may get 412: as a self-copy that also revokes, or as the document that follows a self-copy.
+func (c *checker) mayRefuseReplacedGrants(w *committedWrite) bool {
+	followsCopy := slices.ContainsFunc(c.writes, func(other *committedWrite) bool { return other.site == w.site && other.action == actionCopy })
+	return c.mayRestateReplacedGrants(w) && ((w.action == actionCopy && w.found.acl&^w.acl != 0) || (w.isDocument && followsCopy))
+}
+
+// describeCommittedCopy sets w.losesGrants from the version that w has written. It requires that for the grants that were replaced last.
+func (e *execution) describeCommittedCopy(w *committedWrite) {
+	if w.action != actionCopy || !e.mayRestateReplacedGrants(w) {
+		return
+	}
+	written := e.readVersions(w.site).getVersion(w.addedID)
+	w.losesGrants = written.acl == w.found.acl && w.found.acl&^w.acl == 0
+	if !w.losesGrants && !w.isBound && w.acl == e.replaced[w.site].latest {
+		e.reportViolation(propertyPrivacy, "%s has restated the grants that the drain had just replaced in %v", w.name, w.found)
+	}
+}
+
+// startMultipartCopy copies the found version of w in one part, and returns the completion that has the effect of selfCopy.
+func (e *execution) startMultipartCopy(w *committedWrite, selfCopy *s3client.Request) *s3client.Request {
+	creation, part := &s3client.Request{Method: http.MethodPost, Query: "uploads="}, &s3client.Request{Method: http.MethodPut}
+	for _, header := range selfCopy.Headers {
+		if header.Name == "x-amz-copy-source" {
+			part.Headers = append(part.Headers, header)
+		} else if header.Name != "x-amz-metadata-directive" {
+			creation.Headers = append(creation.Headers, header)
+		}
+	}
+	if w.found.tags != 0 {
+		creation.Headers = append(creation.Headers, s3client.Header{Name: "x-amz-tagging", Value: labelName + "=" + strconv.Itoa(w.found.tags)})
+	}
+	created := e.sendRequest(ownerName, creation, object.CurrentVersionID)
+	require.NoError(e.t, created.CheckStatus())
+	query := "uploadId=" + string(created.FindElement("UploadId"))
+	part.Query = "partNumber=1&" + query
+	copied := e.sendRequest(ownerName, part, object.CurrentVersionID)
+	if copied.CheckStatus() != nil {
+		return part // It fails again, as CopyObject would.
+	}
+	body := "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>" + string(copied.FindElement("ETag")) + "</ETag></Part></CompleteMultipartUpload>"
+	return &s3client.Request{Method: http.MethodPost, Query: query, Body: []byte(body)}
+}

@@ -49,7 +49,7 @@ func (s *Server) handleExpectation(http *fasthttp.RequestCtx) int {
 		err = r.identifyRequest()
 	}
 	if err == nil {
-		err = r.authorizeBucket()
+		err = r.authorizeRequest()
 	}
 	if err == nil && r.operation.isWrite() {
 		err = s.gateway.CheckWritable(s.ctx)
@@ -88,7 +88,7 @@ func (s *Server) handleParseError(http *fasthttp.RequestCtx, cause error) {
 }
 
 func (r *request) serveRequest() (err error) {
-	defer func() { // fasthttp does not recover, and one request must not stop the node.
+	defer func() { // Unlike containPanic, this leaves the response to be counted and logged.
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("panic: %v\n%s", cause, debug.Stack())
 		}
@@ -140,8 +140,8 @@ func (r *request) identifyRequest() (err error) {
 // it is labelled primary only if the node was primary throughout.
 func (r *request) runOperation() error {
 	r.role, r.readRole = controlrpc.RoleStatus{}, controlrpc.RoleStatus{} // The lease of an earlier attempt may have ended.
-	if err := r.authorizeBucket(); err != nil {
-		return cmp.Or(r.checkStrictRole(), err)
+	if err := r.authorizeRequest(); err != nil {
+		return err
 	}
 	connection := getConnection(r.http)
 	connection.isBusy.Store(r.identity.User != "" || !r.operation.isWrite())

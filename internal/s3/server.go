@@ -104,9 +104,6 @@ func NewServer(options Options) *Server {
 	s.requests.New = func() any { return &request{server: s} }
 	s.lastRequestID.Store(rand.Uint64())
 	s.http = &fasthttp.Server{
-		Handler:       s.handleRequest,
-		ExpectHandler: s.handleExpectation,
-		ErrorHandler:  s.handleParseError,
 		// fasthttp's messages quote request lines, which hold presigned URLs.
 		Logger:                discardLogger{},
 		SecureErrorLogMessage: true,
@@ -122,6 +119,7 @@ func NewServer(options Options) *Server {
 		NoDefaultContentType:         true,
 		CloseOnShutdown:              true,
 	}
+	s.installHandlers(s.http)
 	return s
 }
 

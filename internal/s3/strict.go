@@ -1,11 +1,21 @@
 package s3
 
 import (
+	"cmp"
+
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/gateway"
 )
 
 // The gateway enforces a strict bucket for every answer that rests on a shard. This file covers the others.
+
+// authorizeRequest is authorizeBucket, except that only the primary denies a request on a strict bucket.
+func (r *request) authorizeRequest() error {
+	if err := r.authorizeBucket(); err != nil {
+		return cmp.Or(r.checkStrictRole(), err)
+	}
+	return nil
+}
 
 // checkStrictRole refuses a request on a strict bucket unless the node holds a lease, without which its catalog may be stale.
 // It returns nil if the request has resolved no bucket.

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/epochstore/epochstore/internal/admin"
+	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -38,10 +39,13 @@ func newUsageCommand() *cobra.Command {
 
 func formatBucketUsage(report *admin.UsageReport) string {
 	var text strings.Builder
-	text.WriteString("BUCKET\tOBJECTS\tBYTES\n")
+	text.WriteString("BUCKET\tOBJECTS\tBYTES\tCONSISTENCY\n")
 	for _, name := range slices.Sorted(maps.Keys(report.Buckets)) {
-		usage := report.Buckets[name]
-		fmt.Fprintf(&text, "%s\t%s\t%s\n", name, humanize.Comma(usage.Objects), humanize.Bytes(uint64(usage.Bytes)))
+		usage, consistency := report.Buckets[name], control.ConsistencyAvailable
+		if _, isStrict := slices.BinarySearch(report.StrictBuckets, name); isStrict {
+			consistency = control.ConsistencyStrict
+		}
+		fmt.Fprintf(&text, "%s\t%s\t%s\t%s\n", name, humanize.Comma(usage.Objects), humanize.Bytes(uint64(usage.Bytes)), consistency)
 	}
 	return text.String()
 }

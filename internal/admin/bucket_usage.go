@@ -23,6 +23,8 @@ const (
 type UsageReport struct {
 	Cluster topology.Site                `json:"cluster"`
 	Buckets map[string]shard.BucketUsage `json:"buckets"`
+	// StrictBuckets is sorted. The other buckets are available.
+	StrictBuckets []string `json:"strict_buckets,omitempty"`
 }
 
 // GetBucketUsage sums the counters of every shard of cluster, or of the primary if cluster is zero.
@@ -55,7 +57,11 @@ func (c *Client) GetBucketUsage(ctx context.Context, cluster topology.Site) (*Us
 	if err != nil {
 		return nil, err
 	}
-	report := &UsageReport{Cluster: cluster, Buckets: map[string]shard.BucketUsage{}}
+	strictBuckets, err := c.fetchStrictBuckets(ctx, taken)
+	if err != nil {
+		return nil, err
+	}
+	report := &UsageReport{Cluster: cluster, Buckets: map[string]shard.BucketUsage{}, StrictBuckets: strictBuckets}
 	for id, name := range buckets {
 		report.Buckets[name] = sums[id]
 	}

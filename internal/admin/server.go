@@ -77,6 +77,7 @@ func NewServer(options ServerOptions) *Server {
 	// Nodes may call the methods that their consoles need, none of which changes anything.
 	transport.HandleJSON(options.Transport, methodGetReport, transport.AccessAll, s.getReport)
 	transport.HandleJSON(options.Transport, methodListBuckets, transport.AccessAll, s.listBuckets)
+	transport.HandleJSON(options.Transport, methodListStrictBuckets, transport.AccessAll, s.listStrictBuckets)
 	handleShardWithAccess(s, methodGetRecord, transport.AccessAll, func(_ context.Context, led ledShard, key object.Key) (*object.Record, error) {
 		return led.GetRecord(key)
 	})

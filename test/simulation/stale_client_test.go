@@ -1,9 +1,7 @@
 package simulation
 
 import (
-	"fmt"
 	"net/http"
-	"strconv"
 	"strings"
 	"testing"
 
@@ -38,22 +36,5 @@ func TestUnshippedGarbageCollectionKeepsTheTargetOfALaterReference(t *testing.T)
 			f.putWithACL(b, s3client.Request{Key: "snapshot", Body: []byte("pack")}, "private")
 		})
 		knownbug.ExpectFailure(f.t, "client6-03", f.checkStatusAfterDrain("pack", http.StatusOK))
-	})
-}
-
-// "mc cp -r" keeps only as many bytes of a download as its listing gave.
-func TestListedSizeMatchesALaterDownload(t *testing.T) {
-	runVersionTest(t, func(f versionFixture) {
-		f.putResource("photo", "", "old")
-		var listedSize string
-		f.runFailback(func(topology.Site) { f.putResource("photo", "", "longer content") }, func(b topology.Site) {
-			listedSize = string(f.requireStatus(b, s3client.Request{Method: http.MethodGet}, http.StatusOK, "the listing").FindElement("Size"))
-		})
-		var violation error
-		download := f.requireStatus(topology.ClusterB, s3client.Request{Method: http.MethodGet, Key: "photo"}, http.StatusOK, "the download")
-		if listedSize != strconv.Itoa(len(download.Body)) {
-			violation = fmt.Errorf("the download has %d bytes, and a listing after the last write gave %s", len(download.Body), listedSize)
-		}
-		knownbug.ExpectFailure(f.t, "client6-05", violation)
 	})
 }

@@ -313,6 +313,9 @@ func TestStrictSettingSurvivesAForcedFailoverThatMissedIt(t *testing.T) {
 		if len(buckets) != 2 || buckets[0].Consistency != control.ConsistencyStrict || buckets[1].Consistency != control.ConsistencyStrict {
 			f.t.Errorf("the buckets are %+v, expected two strict ones", buckets)
 		}
+		if names := require.Value(f.admin.GetBucketUsage(f.t.Context(), 0)).StrictBuckets; len(names) != 2 {
+			f.t.Errorf("the usage report has the strict buckets %v, expected both", names)
+		}
 	})
 }
 

@@ -1,13 +1,12 @@
 # record-19-lost-dates: a lost date validates other bytes beyond 15 minutes of clock offset
 
 - Class: WRONG
-- State: open
+- State: fixed while two sites have correct clocks; otherwise a remainder outside the fault model
 - Found by: a review of the fix for record-19
-- Test: `TestDateOfAbandonedEpochNeverValidates`, `TestPeerDoesNotValidateADateThatASlowClockRepeats`, `TestUncoveredVersionDoesNotValidateADateThatASlowerPeerRepeated` (internal/shard)
-- Cost: none
-- Known issue: If clocks are 15 minutes or more apart, two contents of a key can get the same second. That date can give 304 or 206 for the other bytes after a write-off or forced failover, on a cluster that never received the newer content, or once the deletion of a version uncovers one from before a failover. Validate by ETag.
+- Test: `TestDateOfAWrittenOffUploadValidatesNoLaterContent`, `TestSurvivorWithAWrongClockDatesNeitherItsEpochNorAWrite`, `TestDatesRecoverFromWrongClocksWithoutAReference` (test/simulation)
+- Known issue: If two sites have wrong clocks, or one has and no running node has compared it with the other two, dates can be 15 minutes or more apart. A date can then give 304 or 206 for other bytes of its key. Validate by ETag.
 
-The dates of [deleted objects](bug-record-19-collected.md), [copied shards](bug-record-19-copied-shard.md), [most versions](bug-record-19-versions.md) and [deleted buckets](bug-record-19-bucket.md) are fixed. Two cases remain.
+The dates of [deleted objects](bug-record-19-collected.md), [copied shards](bug-record-19-copied-shard.md), [most versions](bug-record-19-versions.md) and [deleted buckets](bug-record-19-bucket.md) are fixed. Two cases remained.
 
 **The same second as a lost date.** After a write-off, take an upload with the date D. In one execution the lost cluster never gave D. In another its clock
 was ahead, and it gave D for other bytes. The survivor's state and the request are equal in both. So a rule that is safe at any offset can never again validate a date
@@ -28,3 +27,5 @@ Two fixes were tried, and each made the test of the peer pass:
 | One second of each minute is reserved for uploads with a conflict | With correct clocks a hot key's date was 1.84 s ahead, and three tests of dates failed. After a fast clock, a key's overwrites within a minute all get one date. Stored objects already have the reserved seconds |
 
 A date without a bound on its lead would stop lifecycle rules and erasure after one wrong clock.
+
+**Fix.** Both cases need two dates of one instant that are 15 minutes apart. [One clock](deployment-clock.md) now dates every write and epoch, so they arise only where no node can tell which clock is right.

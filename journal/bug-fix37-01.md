@@ -1,11 +1,10 @@
 # fix37-01: a self-copy of a null version beneath a marker or a later version publishes the upload that it pulls
 
 - Class: SECURITY
-- State: open
+- State: fixed
 - Found by: an independent test of the fix for fix35-02
-- Test: `TestSelfCopyOfANullVersionBeneathAMarkerFailsIfItsPullReplacesIt` (internal/tools/simulation)
+- Test: `TestSelfCopyOfANullVersionBeneathAMarkerFailsIfItsPullReplacesIt` (test/simulation)
 - Cost: none
-- Known issue: During a drain, a self-copy of `versionId=null` with `REPLACE` can copy an unshipped upload that has replaced that version, and give it the copy's ACL, if a delete marker or a later version was current. Name the content with `x-amz-copy-source-if-match`.
 
 This is the remainder of [fix35-02](bug-fix35-02.md). Beneath a shipped delete marker, the copy published the private upload in 24 of 24 cases. It also did so beneath a version that had shipped first, and after three failovers.
 
@@ -13,3 +12,5 @@ This is the remainder of [fix35-02](bug-fix35-02.md). Beneath a shipped delete m
 
 **Attempt.** A copy that pulled beneath an upload of the new epoch got 412. That refused sound copies for as long as a body was pending ([fix37-02](bug-fix37-02.md)), and was removed.
 Reading the `null` version first would lose the earlier current version, which the guard of fix28-02 needs. A pull that reports both records was not built.
+
+**Fix.** The merge marks the row of the `null` version itself, and the copy is checked against that row when it is applied. It no longer matters which read pulled. See [replaced state](replaced-state.md).

@@ -267,6 +267,14 @@ groups:
           summary: 'Packs of cluster {{ $labels.affected_site }} are below full strength'
           action: 'Repair is automatic. If the count does not fall, start the stopped nodes or add disk space.'
 
+      - alert: EpochstoreCopiesFillDisks
+        expr: max by (affected_site, affected_node) (epochstore_problem{kind="CopiesFillDisks"})
+        for: 0s
+        labels: {severity: warning}
+        annotations:
+          summary: 'Cluster {{ $labels.affected_site }} is low on space and retains superseded objects'
+          action: 'Once its disks are full, no new object is stored there. Add disks or nodes. Or restore what you need from "epochstore drain-report --list", and then shorten "epochstore settings --retention".'
+
       - alert: EpochstoreReplicationStalled
         expr: max by (affected_site, affected_node) (epochstore_problem{kind="ReplicationStalled"})
         for: 300s
@@ -314,6 +322,14 @@ groups:
         annotations:
           summary: 'Pack disks of cluster {{ $labels.affected_site }} are full'
           action: 'Delete objects, add disks or nodes, or shorten the retention of superseded objects.'
+
+      - alert: EpochstoreHeldCopiesEvicted
+        expr: max by (affected_site, affected_node) (epochstore_problem{kind="HeldCopiesEvicted"})
+        for: 0s
+        labels: {severity: warning}
+        annotations:
+          summary: 'Cluster {{ $labels.affected_site }} has deleted held copies for lack of space'
+          action: 'If deletes around the failover must be undone, run "epochstore drain undo" now, while cluster {{ if eq $labels.affected_site "a" }}b{{ else }}a{{ end }} may still hold them. Add disks or nodes.'
 
       - alert: EpochstoreNoSpaceForReplicas
         expr: max by (affected_site, affected_node) (epochstore_problem{kind="NoSpaceForReplicas"})

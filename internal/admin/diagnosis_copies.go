@@ -3,8 +3,14 @@ package admin
 import (
 	"time"
 
+	"github.com/dustin/go-humanize"
+
+	"github.com/epochstore/epochstore/internal/admin/problem"
 	"github.com/epochstore/epochstore/internal/topology"
 )
+
+// evictionWarningPeriod is how long an eviction of held copies is a problem. The drain report shows it until the others expire.
+const evictionWarningPeriod = 24 * time.Hour
 
 // CopyStatus counts what a cluster keeps because of failovers, in the shards that have reported.
 type CopyStatus struct {
@@ -30,4 +36,16 @@ func buildCopyStatus(taken *snapshot, cluster topology.Site) (status CopyStatus)
 		}
 	}
 	return status
+}
+
+// checkCopies adds the problems of copies that compete with live bodies for the disks of site.
+func (d *diagnoser) checkCopies(site topology.Site) {
+	copies := d.status.Clusters[site].Copies
+	d.addNodeProblem(problem.CopiesFillDisks, site, func(node *NodeStatus) string {
+		return formatIf(node.IsSpaceLow && copies.SupersededCopies > 0, "The cluster retains %s superseded copies, which never expire early. Low on space", humanize.Comma(copies.SupersededCopies))
+	})
+	if copies.EvictedCopies > 0 && d.status.TakenAt.Sub(copies.LastEvictedAt) < evictionWarningPeriod {
+		d.addProblem(problem.HeldCopiesEvicted, site, "%s held copies (%s) were deleted early, and %s (%s) remain.",
+			humanize.Comma(copies.EvictedCopies), humanize.Bytes(uint64(copies.EvictedBytes)), humanize.Comma(copies.HeldCopies), humanize.Bytes(uint64(copies.HeldBytes)))
+	}
 }

@@ -52,6 +52,7 @@ func (d *diagnoser) checkNodes(site topology.Site) {
 		return disks + formatIf(disks != "" && packs != nil && packs.IsAtFullStrength, ", whose data has been rebuilt on other disks")
 	})
 	d.addNodeProblem(problem.PackDiskFull, site, func(node *NodeStatus) string { return describeDisks(node, disk.StateFull) })
+	d.checkCopies(site)
 	d.addNodeProblem(problem.PackDiskSlow, site, func(node *NodeStatus) string { return describeDisks(node, disk.StateSlow) })
 	d.addNodeProblem(problem.DamageFound, site, describeDamage)
 	d.addNodeProblem(problem.NoSpaceForReplicas, site, func(node *NodeStatus) string {

@@ -54,6 +54,7 @@ type NodeUsage struct {
 
 	IsDiskFull        bool   `json:"is_disk_full"`
 	RefusedWrites     string `json:"refused_writes,omitempty"` // Those that IsDiskFull affects.
+	IsSpaceLow        bool   `json:"is_space_low,omitempty"`   // The log's disk or the cluster's pack disks are nearly full, or full.
 	LogAvailableBytes uint64 `json:"log_available_bytes"`
 	LogWrittenBytes   uint64 `json:"log_written_bytes"`
 	CorruptBodies     uint64 `json:"corrupt_bodies"`
@@ -94,7 +95,7 @@ func (s *Server) GetUsage() NodeUsage {
 		usage.ViewAgeSeconds = new(age.Seconds())
 	}
 	if s.options.Disks != nil {
-		usage.Disks = s.options.Disks.ListStatuses()
+		usage.Disks, usage.IsSpaceLow = s.options.Disks.ListStatuses(), s.options.IsSpaceLow()
 		usage.IsRefusingReads = s.options.Control.IsRefusingReads()
 		usage.RetryingObjects = s.options.Replication.GetStatistics().RetryingObjects
 	}

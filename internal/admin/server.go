@@ -60,6 +60,7 @@ type ServerOptions struct {
 	// The remaining fields are nil on a witness.
 	GetS3Statistics func() s3.Statistics
 	RestoreObject   func(context.Context, gateway.Restoration) (gateway.WriteResult, error)
+	IsSpaceLow      func() bool
 	Replication     Replication
 	Disks           *disk.Set
 	Fragments       *fragments.Service

@@ -15,7 +15,7 @@ func (n *Node) serveAdmin() error {
 		GetCertificateExpiries: n.getCertificateExpiries, GetErasureStatus: n.erasure.GetStatus, Now: n.options.Now,
 	}
 	if n.s3 != nil {
-		options.RestoreObject = n.gateway.RestoreObject
+		options.RestoreObject, options.IsSpaceLow = n.gateway.RestoreObject, n.isSpaceLow
 		options.Replication, options.GetS3Statistics = n.replication.Load(), n.s3.GetStatistics
 		admin.ServePurges(n.transport, n.gateway, n.control)
 	}

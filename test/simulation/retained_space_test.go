@@ -1,18 +1,22 @@
 package simulation
 
 import (
+	"bytes"
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/admin"
+	"github.com/epochstore/epochstore/internal/admin/problem"
 	"github.com/epochstore/epochstore/internal/base/wait"
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 	"github.com/epochstore/epochstore/internal/testutil/require"
+	"github.com/epochstore/epochstore/internal/tools/chaos"
 	"github.com/epochstore/epochstore/internal/tools/s3client"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -38,10 +42,39 @@ func checkPrimaryHasShipped(status *admin.Status) error {
 	return nil
 }
 
-func TestRetainedCopiesLeaveRoomForLiveObjects(t *testing.T) {
+// lowSpaceBytes leaves a pack disk room for uploads, but less than its headroom.
+const lowSpaceBytes = reserveBytes + diskBytes/10
+
+// waitForRemedy returns once the status has a problem of kind at cluster a whose action includes remedy.
+func (f *erasureFixture) waitForRemedy(kind problem.Kind, remedy string) {
+	f.t.Helper()
+	require.NoError(f.t, f.waitForStatus(func(status *admin.Status) error {
+		isExpected := func(found problem.Problem) bool {
+			return found.Kind == kind && found.Site == topology.ClusterA && strings.Contains(found.Action, remedy)
+		}
+		if !slices.ContainsFunc(status.Problems, isExpected) {
+			return fmt.Errorf("the problems are %+v, expected %s with %q", status.Problems, kind, remedy)
+		}
+		return nil
+	}))
+}
+
+func TestSupersededCopiesAreReportedBeforeTheyFillTheDisks(t *testing.T) {
+	runErasureTest(t, func(f *erasureFixture) {
+		f.createRetainedCopy()
+		f.setPackDiskSpace(lowSpaceBytes)
+		f.waitForRemedy(problem.CopiesFillDisks, "settings --retention")
+		if problems := require.Value(f.admin.GetStatus(f.t.Context())).Problems; len(problems) != 1 {
+			f.t.Errorf("the problems are %+v, expected no full disk yet", problems)
+		}
+	})
+}
+
+// A superseded upload may be the only copy of something that nobody has seen, so only the operator gives it up.
+func TestDisksFullOfSupersededCopiesLoseNothingAndNameTheRemedy(t *testing.T) {
 	runErasureTest(t, func(f *erasureFixture) {
 		heal := f.cutRoutes(isBetweenClusters)
-		f.putObject("video", object.ChunkSize+1)
+		video := f.putObject("video", object.ChunkSize+1)
 		for _, m := range f.listMachines(topology.ClusterA) {
 			m.fillDiskWhileFragmentsExist()
 		}
@@ -49,10 +82,54 @@ func TestRetainedCopiesLeaveRoomForLiveObjects(t *testing.T) {
 		f.sendRequest(topology.ClusterB, s3client.Request{Method: http.MethodDelete, Key: "video"})
 		f.putObject("replacement", object.ChunkSize+1)
 		heal()
-		violation := f.waitForStatus(checkPrimaryHasShipped)
+		time.Sleep(2 * time.Minute)
+		f.waitForRemedy(problem.CopiesFillDisks, "settings --retention")
+		require.Value(f.admin.RestoreObject(f.t.Context(), gateway.Restoration{Bucket: "simulation", Key: "video", Epoch: 1, NewKey: "restored"}))
+		if !bytes.Equal(f.sendRequest(topology.ClusterB, s3client.Request{Method: http.MethodGet, Key: "restored"}), video.body) {
+			f.t.Error("the restored object has another body than the superseded one")
+		}
 
 		require.Value(f.operator.Submit(f.t.Context(), control.ChangeSettings{Retention: new(time.Second)}))
 		require.NoError(f.t, f.waitForStatus(checkPrimaryHasShipped))
-		knownbug.ExpectFailure(f.t, "storage-K15", violation)
+	})
+}
+
+func TestHeldCopiesLeaveRoomForLiveObjects(t *testing.T) {
+	runErasureTest(t, func(f *erasureFixture) {
+		f.putObject("video", object.ChunkSize+1)
+		require.NoError(f.t, f.waitForStatus(chaos.CheckDrained))
+		for _, m := range f.listMachines(topology.ClusterA) {
+			m.fillDiskWhileFragmentsExist()
+		}
+		require.Value(f.operator.Failover(f.t.Context(), topology.ClusterB))
+		f.sendRequest(topology.ClusterB, s3client.Request{Method: http.MethodDelete, Key: "video"})
+		f.putObject("replacement", object.ChunkSize+1)
+		require.NoError(f.t, f.waitForStatus(checkPrimaryHasShipped))
+		f.waitForRemedy(problem.HeldCopiesEvicted, "drain undo")
+	})
+}
+
+func TestLowSpaceEvictsHeldCopiesStepByStep(t *testing.T) {
+	runErasureTest(t, func(f *erasureFixture) {
+		keys := strings.Split("abcdefgh", "")
+		for _, key := range keys {
+			f.putObject(key, 1<<10)
+		}
+		require.NoError(f.t, f.waitForStatus(chaos.CheckDrained))
+		require.Value(f.operator.Failover(f.t.Context(), topology.ClusterB))
+		require.Value(f.operator.Switchover(f.t.Context(), topology.ClusterA))
+		for _, key := range slices.Backward(keys) {
+			f.sendRequest(topology.ClusterA, s3client.Request{Method: http.MethodDelete, Key: key})
+		}
+		require.NoError(f.t, f.waitForStatus(chaos.CheckDrained))
+		f.setPackDiskSpace(lowSpaceBytes)
+		f.waitForRemedy(problem.HeldCopiesEvicted, "drain undo")
+		f.putObject("live", object.ChunkSize+1)
+		f.setPackDiskSpace(diskBytes / 2)
+		time.Sleep(2 * time.Minute)
+		if a, b := f.countHeldCopies(topology.ClusterA), f.countHeldCopies(topology.ClusterB); a != 7 || b != 8 {
+			f.t.Errorf("cluster a holds %d copies and cluster b %d, expected 7 and 8", a, b)
+		}
+		f.requireUndo(firstEpochUndo, keys...) // Cluster b supplies the evicted one.
 	})
 }

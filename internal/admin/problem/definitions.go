@@ -36,6 +36,8 @@ const (
 	ClusterRebuilding      Kind = "ClusterRebuilding"
 	ReplicationLagging     Kind = "ReplicationLagging"
 	PackDiskFull           Kind = "PackDiskFull"
+	CopiesFillDisks        Kind = "CopiesFillDisks"
+	HeldCopiesEvicted      Kind = "HeldCopiesEvicted"
 	NoSpaceForReplicas     Kind = "NoSpaceForReplicas"
 	CertificateExpiring    Kind = "CertificateExpiring"
 	ErasureOverdue         Kind = "ErasureOverdue"
@@ -102,6 +104,8 @@ var definitions = []definition{
 		`Mount a new disk and run "epochstore disk add", or run "epochstore disk retire".`},
 	{PacksDegraded, Warning, time.Hour, "Packs of cluster {site} are below full strength",
 		"Repair is automatic. If the count does not fall, start the stopped nodes or add disk space."},
+	{CopiesFillDisks, Warning, 0, "Cluster {site} is low on space and retains superseded objects",
+		`Once its disks are full, no new object is stored there. Add disks or nodes. Or restore what you need from "epochstore drain-report --list", and then shorten "epochstore settings --retention".`},
 	{ReplicationStalled, Warning, 5 * time.Minute, "Replication from cluster {site} is stalled",
 		"Check cluster {peer} for full disks and unavailable shards, and read the logs of cluster {site}."},
 	{ObjectsUnshippable, Warning, 15 * time.Minute, "Objects of cluster {site} fail to ship",
@@ -114,6 +118,8 @@ var definitions = []definition{
 		"Compare the link's capacity with the rate of writes."},
 	{PackDiskFull, Warning, 5 * time.Minute, "Pack disks of cluster {site} are full",
 		"Delete objects, add disks or nodes, or shorten the retention of superseded objects."},
+	{HeldCopiesEvicted, Warning, 0, "Cluster {site} has deleted held copies for lack of space",
+		`If deletes around the failover must be undone, run "epochstore drain undo" now, while cluster {peer} may still hold them. Add disks or nodes.`},
 	{NoSpaceForReplicas, Warning, 15 * time.Minute, "Nodes of cluster {site} have no space for another replica",
 		"Enlarge their disks or add nodes."},
 	{CertificateExpiring, Warning, 0, "Certificates at site {site} expire within 21 days",

@@ -3,7 +3,7 @@
 - Class: WRONG
 - State: outside the fault model
 - Found by: an independent test of fencing
-- Test: `TestDeleteOnAnUnfencedOldPrimaryIsNotUndone`, `TestDeleteAfterTheSecondOfTwoForcedFailoversIsNotUndone`, `TestUnorderedForcedFailoversAreReportedWithTheSupersededWrites` (test/simulation)
+- Test: `TestDeleteOnAnUnfencedOldPrimaryIsNotUndone`, `TestDeleteAfterTheSecondOfTwoForcedFailoversIsNotUndone`, `TestUnorderedForcedFailoversAreReportedWithTheSupersededWrites`, `TestWritesOfAPrimaryThatRestartsBesideARunningWitnessDrainOrAreReported` (test/simulation)
 - Cost: one command if the primary and the witness both restart while the standby is down, or if a forced cluster restarts alone
 - Known issue: If both clusters are forced in turn before they have met, and the second command lacks `--after-generation`, an earlier write on one can supersede a later write or delete on the other. `status` then reports `BothClustersForced`, and the drain report lists those changes. The same order can result, without that report, if the old primary holds the control votes and restarts while cut off from the forced cluster's nodes, beside a witness that has kept running or a node of that cluster which missed the command.
 

@@ -40,9 +40,24 @@ makes the conversion the path that every test takes. A long outage returns to on
 
 - Without the witness, the group tolerates one of six voters, where it tolerated one of four. So does a start after all voters have stopped.
 - In clusters of three, every node votes. No node is left whose copy of the control state would expose a rollback of all voters.
-- The leader sends each heartbeat to six followers instead of four. Renewals still go to the leader alone, and the primary and the witness are still a quorum.
+
+## Lease traffic
+
+The first guess was that it would not change. But each renewal was a ReadIndex, and so a heartbeat to every follower. Renewals now share one every 20 ms, except during a change of the primary.
+The table has the frames a second that reached the witness of an idle deployment of 2 x 20 nodes, in three alternating runs. The other followers were not measured.
+
+| Build | At the witness | Times the number of followers |
+|---|---|---|
+| Five votes | 199 to 200 | 800 |
+| Nine votes | 200 to 201 | 1,200 |
+| Nine votes, shared ReadIndex | 82 to 86 | 490 to 520 |
+
+Sharing gains little in a deployment of a few nodes, whose renewals rarely fall into the same 20 ms.
 
 ## On real processes
 
 Two clusters of five, a link of 40 ms and 150 writes a second. Cluster a was stopped, and b1, a voter, was killed seconds after the failover.
 Writes continued at 149 a second for the 75 s of the test, and the slowest took 0.58 s, for the shards' elections. The checker found no violation.
+
+An automatic failover took 9.0, 9.2 and 9.3 s with five votes, and 9.1, 9.0 and 8.8 s with nine, in alternating runs before renewals were shared. In each run b was then killed 0, 0.3 or 1 s after
+the command that restarts a, and a plain `failover --to a` took 6.4, 4.1 and 3.9 s with five votes, and 4.3, 4.0 and 4.2 s with nine.

@@ -18,3 +18,6 @@ The only way on was `shard restore --write-off`, which copies the shard again an
 
 The command waives only the evidence against an undetected rollback. A disk that is empty, restored, or behind its watermark still waits. Nothing is stored: the waiver covers the running
 processes, and once the lagging replica has caught up, later restarts need none.
+
+On real processes, with three nodes under 150 writes a second, the two others ran for 2 s after the first was killed. All six shards then waited, for the 20 s of the test. The command returned after about 2 s,
+the epoch was drained 0.6 s later, and the checker found no violation.

@@ -281,9 +281,7 @@ func TestVotersFollowALongOutage(t *testing.T) {
 		d.stopNodes(listNodes(witness, 1)...)
 		time.Sleep(4 * time.Second)
 		d.startNodes(slices.Concat(listNodes(b, testNodeCount), listNodes(witness, 1))...)
-		d.waitUntil("the votes have returned", func(c *control.Configuration) bool {
-			return hasThreeVotesAtEachSite(c)
-		})
+		d.waitUntil("the votes have returned", hasThreeVotesAtEachSite)
 		stopWrites()
 	})
 }

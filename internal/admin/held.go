@@ -14,6 +14,7 @@ import (
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -60,10 +61,10 @@ func selectHoldEpochs(epoch object.Epoch, periods []control.HoldPeriod) control.
 	return control.EpochRange{First: epoch, Last: periods[len(periods)-1].Epoch}
 }
 
-// buildHeldReport returns nil unless a failover ended epoch.
+// buildHeldReport returns nil unless a failover ended epoch and the cluster version has held copies.
 func (c *Client) buildHeldReport(ctx context.Context, taken *snapshot, epoch object.Epoch) (*HeldReport, error) {
 	periods := control.SelectHoldPeriods(taken.deployment.Epochs, epoch)
-	if len(periods) == 0 {
+	if len(periods) == 0 || taken.deployment.ClusterVersion < release.VersionSettledKeys {
 		return nil, nil
 	}
 	names, err := c.fetchBucketNames(ctx, taken)

@@ -247,3 +247,52 @@ func TestSwitchoverHoldsNothing(t *testing.T) {
 		f.requireTraces(false)
 	})
 }
+
+// The survivor also retains what it deletes in case it has missed that versioning was enabled. That copy ends with the drain.
+func TestUndoAfterAForcedFailover(t *testing.T) {
+	for name, isVersioned := range map[string]bool{"missed versioning": true, "unversioned": false} {
+		t.Run(name, func(t *testing.T) {
+			runVersionTest(t, func(f versionFixture) {
+				for _, key := range []string{"drained", "overwritten", "stale"} {
+					f.putResource(key, "", key)
+				}
+				require.NoError(f.t, f.waitForStatus(chaos.CheckDrained))
+				heal, startSites := f.forceFailoverPast(func() {
+					if isVersioned {
+						f.enableVersioning()
+					}
+					f.deleteVersion(topology.ClusterA, "drained", "")
+					f.putResource("overwritten", "", "unshipped")
+				})
+				f.deleteVersion(topology.ClusterB, "overwritten", "")
+				f.deleteVersion(topology.ClusterB, "stale", "")
+				heal()
+				startSites()
+				require.NoError(f.t, f.waitUntilDrained())
+				time.Sleep(pastLease)
+				f.requireUndo(firstEpochUndo, "drained", "overwritten", "stale")
+				f.requireBody("drained", "drained")
+				f.requireBody("overwritten", "unshipped")
+				f.requireBody("stale", "stale")
+			})
+		})
+	}
+}
+
+func TestDeleteIsHeldUntilADayAfterTheDrain(t *testing.T) {
+	runErasureTest(t, func(f *erasureFixture) {
+		f.putObject("early", 1<<10)
+		f.putObject("late", 1<<10)
+		require.NoError(f.t, f.waitForStatus(chaos.CheckDrained))
+		require.Value(f.operator.Failover(f.t.Context(), topology.ClusterB))
+		require.NoError(f.t, f.waitForStatus(chaos.CheckDrained))
+		for index, key := range []string{"early", "late"} {
+			offset := control.HoldDuration - time.Hour + time.Duration(index)*2*time.Hour
+			runWithClockOffset(f.machines, offset)
+			f.createClients(offset)
+			f.sendRequest(topology.ClusterB, s3client.Request{Method: http.MethodDelete, Key: key})
+			require.NoError(f.t, f.waitForStatus(chaos.CheckDrained))
+		}
+		f.requireUndo(firstEpochUndo, "early")
+	})
+}

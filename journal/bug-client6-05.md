@@ -14,7 +14,7 @@ Keys had 10,000 shipped bytes and an unshipped overwrite of 20,000. During a slo
 
 **Remainder.** While the old primary is away, the new one has the same state whether or not an overwrite is unshipped. An available bucket must answer the listing in both cases,
 and must return the overwrite after the drain. So the two answers can differ. The GET equals that of a client which never listed, so it cannot be refused. The listing says
-`x-epochstore-undrained: true`, and `If-Match` with its ETag gets 412, but mc uses neither. These options were rejected:
+`x-epochstore-undrained: true`, and `If-Match` with its ETag gets 412, but mc uses neither. `drain undo` restores the source that `mc mv` deleted (`TestUndoRestoresTheWholeSourceOfAMove`). These options were rejected:
 
 | Option | Why not |
 |---|---|

@@ -21,7 +21,7 @@ do a part and a completion of an upload that was aborted or completed unshipped.
 
 ## The evidence that a key is settled
 
-The first version claimed it wrongly in five ways. All were found by reading. The second and the fifth have their own tests; the others need races that no test forces.
+The first version claimed it wrongly in five ways. All were found by reading. Each has a test, except the continued unit and the deposed leader, whose races no test forces.
 
 | Claim | Why it was wrong | Now |
 |---|---|---|
@@ -39,7 +39,7 @@ A cluster's own epochs now unsettle nothing.
 ## Results
 
 `TestSeededStrictBucketIsLinearizableAcrossFailovers` checks each key against one store without epochs, from statuses and ETags alone. It has conditional writes, purges, listings and
-removals of versions, through repeated failovers with partly drained backlogs. It passed with 34 seeds.
+removals of versions, through repeated failovers with partly drained backlogs. It passed with 34 seeds. With the shard's evidence replaced by "always settled", the first seed fails.
 
 With restic and mc on real processes, across an outage of 15 s:
 

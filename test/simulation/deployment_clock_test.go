@@ -140,6 +140,7 @@ func TestDateOfAWrittenOffUploadValidatesNoLaterContent(t *testing.T) {
 		time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second)))
 		clockReading := time.Now().Add(offset)
 		lostDate := f.uploadUnsigned(topology.ClusterB, "photo", "lost")
+		f.stopSites(topology.ClusterB)
 		require.Value(f.operator.Failover(t.Context(), topology.ClusterA))
 		f.rebuildStoppedStandby()
 		runWithClockOffset(f.machines, time.Until(clockReading)-expiryTimeout) // It replaces a wait of an hour.
@@ -170,9 +171,9 @@ func TestWrongClockEndsNoValidationInARecreatedBucket(t *testing.T) {
 
 func TestTagEditKeepsTheDateAfterAnUnshippedPurgeOfAWronglyDatedKey(t *testing.T) {
 	runClockTest(t, func(f bucketFixture) {
-		f.setSiteClock(topology.ClusterA, oneYear)
+		f.setSiteClock(topology.ClusterA, time.Hour)
 		heal := f.cutRoutes(isBetweenClusters)
-		f.uploadUnsigned(topology.ClusterA, "photo", "purged")
+		f.checkUploadOffset(topology.ClusterA, "photo", 0)
 		f.setSiteClock(topology.ClusterA, 0)
 		f.requireAnswers(topology.ClusterA, http.StatusOK, makeRequest(http.MethodDelete, "photo", "purge=", ""))
 		require.Value(f.operator.Failover(f.t.Context(), topology.ClusterB))

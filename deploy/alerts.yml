@@ -99,6 +99,22 @@ groups:
           summary: 'A replica in cluster {{ $labels.affected_site }} holds committed writes that its group has lost'
           action: 'Another replica was rolled back while this one was down. Keep a copy of the node''s data directory, which alone has those writes, and then start the node with an empty one.'
 
+      - alert: EpochstoreControlChangesLost
+        expr: max by (affected_site, affected_node) (epochstore_problem{kind="ControlChangesLost"})
+        for: 0s
+        labels: {severity: critical}
+        annotations:
+          summary: 'The control group has lost changes to buckets, policies or keys'
+          action: 'Its voters started on snapshots while the named nodes were down. Repeat the revocations and other changes that the kept copy shows, check the objects of every bucket created since, and then delete that copy.'
+
+      - alert: EpochstoreDiskRestored
+        expr: max by (affected_site, affected_node) (epochstore_problem{kind="DiskRestored"})
+        for: 300s
+        labels: {severity: warning}
+        annotations:
+          summary: 'Replicas on restored disks are not yet verified'
+          action: 'Start every stopped node. If the control group cannot wait for one, run "epochstore control recover". After a forced failover or a recovery, start the nodes on their original disks, or run "epochstore shard restore" with --write-off.'
+
       - alert: EpochstoreNoPrimary
         expr: max by (affected_site, affected_node) (epochstore_problem{kind="NoPrimary"})
         for: 30s

@@ -1,7 +1,7 @@
 # admin5-01-unseen: Control voters on backups serve the old catalog while no node with a newer one reaches them
 
 - Class: LOSS
-- State: remainder outside the fault model
+- State: outside the fault model
 - Found by: a review of the fix for admin5-01
 - Test: `TestControlVotersOnBackupsWaitForStoppedNodes`, `TestReturningNodeKeepsAndReportsTheControlStateThatSnapshotsLost` (test/simulation)
 - Cost: after a restore of most voters, the first start needs every member

@@ -1,7 +1,7 @@
 # fencing-11-unrecorded: A rollback loses writes if the exclusion of a replica reached no control voter
 
 - Class: LOSS
-- State: remainder outside the fault model
+- State: outside the fault model
 - Found by: a review of the fix for fencing-11-window
 - Test: `TestRollbackAfterAnUnrecordedExclusionWaitsForTheAbsentReplica`, `TestReturningReplicaKeepsAndReportsTheWritesThatItsGroupLost` (internal/multiraft)
 - Cost: the first start of a restored replica needs both peers

@@ -1,7 +1,7 @@
 # fencing-12-return: A cluster that returns and fails again unseen lets a rolled-back control voter drop commits
 
 - Class: LOSS
-- State: remainder outside the fault model
+- State: outside the fault model
 - Found by: a review of the fix for fencing-12-partition
 - Test: `TestControlRollbackAfterAnUnseenReturnLosesNothing`, `TestReturningControlVoterKeepsAndReportsTheWritesThatASnapshotLost` (internal/multiraft)
 - Cost: a restored witness cannot complete a quorum while a cluster is down

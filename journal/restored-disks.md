@@ -31,6 +31,10 @@ No node can tell whether watermarks that crossed a forced failover or a recovery
 Such a shard is stale, like one that its watermarks expose. That needs no new command or control state: the original disks can still return and drain, or `shard restore --write-off` ships what the copy has and ends the epoch as `abandoned`.
 The cost is that command for a cluster whose current files were moved to other disks after a forced failover. After an ordinary failover the watermarks are current, and the copy drains.
 
+The first version looked for the skipped epoch's record. Every simulation passed, but on real processes a restored standby drained after `control recover`: nodes get their watermarks while the new epoch is pending, before that record exists.
+
+The rule omits the forced cluster itself. Stale shards there could only be restored from the cluster that was lost, so it is promoted as it is, and its earlier epoch can end as `drained`.
+
 ## Reporting a snapshot later
 
 The control state lists the last 32 terms that created a revision. [Start terms](start-terms.md) differ between histories, so a node finds the divergence in the first newer Configuration that it gets.

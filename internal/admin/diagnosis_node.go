@@ -24,6 +24,12 @@ var symptomDescriptions = map[control.Symptom]string{
 
 // checkNodes adds the problems that the nodes at site report about themselves.
 func (d *diagnoser) checkNodes(site topology.Site) {
+	d.addNodeProblem(problem.ControlChangesLost, site, func(node *NodeStatus) string {
+		return formatIf(len(node.LostControlStates) > 0, "Keeping %s in the data directory", strings.Join(node.LostControlStates, ", "))
+	})
+	d.addNodeProblem(problem.DiskRestored, site, func(node *NodeStatus) string {
+		return formatIf(node.RestoredReplicas > 0, "Running on a copy of the data directory")
+	})
 	d.addNodeProblem(problem.DiskFull, site, func(node *NodeStatus) string {
 		return formatIf(node.IsDiskFull, "Refusing %s", node.RefusedWrites)
 	})

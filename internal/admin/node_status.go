@@ -38,6 +38,7 @@ type NodeUsage struct {
 	RecoveringReplicas int    `json:"recovering_replicas"`
 	StaleReplicas      int    `json:"stale_replicas,omitempty"`    // Of the recovering ones: their whole group lacks committed entries.
 	DivergedReplicas   int    `json:"diverged_replicas,omitempty"` // Of the recovering ones: they hold committed writes that their group lacks.
+	RestoredReplicas   int    `json:"restored_replicas,omitempty"` // They are on a copy of the disk, and not yet verified.
 	IsControlLeader    bool   `json:"is_control_leader"`
 	// IsControlRolledBack means that the node, as the control leader, lacked a revision that another has adopted.
 	IsControlRolledBack bool `json:"is_control_rolled_back,omitempty"`
@@ -45,6 +46,8 @@ type NodeUsage struct {
 	IsAwaitingBootstrap bool `json:"is_awaiting_bootstrap,omitempty"`
 	// AwaitedClusters must answer before the node, a restarted control voter, serves as the leader.
 	AwaitedClusters []topology.Site `json:"awaited_clusters,omitempty"`
+	// LostControlStates names the directories in which the node keeps control states that its group has lost.
+	LostControlStates []string `json:"lost_control_states,omitempty"`
 	// ViewAgeSeconds is the time since the node last reached the control group.
 	ViewAgeSeconds  *float64 `json:"view_age_seconds"`
 	IsRefusingReads bool     `json:"is_refusing_reads"`
@@ -80,6 +83,7 @@ func (s *Server) GetUsage() NodeUsage {
 		IsControlRolledBack: s.options.Control.IsGroupRolledBack(),
 		IsAwaitingBootstrap: s.options.Control.IsAwaitingBootstrap(),
 		AwaitedClusters:     s.options.Control.ListAwaitedClusters(),
+		LostControlStates:   s.options.Control.ListLostStates(),
 		RefusedPeers:        s.options.Transport.ListRefusedPeers(),
 		IsDiskFull:          space.GetShortage() != segmentlog.ShortageNone,
 		RefusedWrites:       describeShortage(space.GetShortage()),
@@ -104,6 +108,9 @@ func (s *Server) GetUsage() NodeUsage {
 		status := group.GetStatus()
 		if status.Recovering || status.IsStale {
 			usage.RecoveringReplicas++
+		}
+		if status.IsRestored {
+			usage.RestoredReplicas++
 		}
 		if status.HasLostWrites {
 			usage.DivergedReplicas++

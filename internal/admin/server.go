@@ -36,6 +36,7 @@ type Control interface {
 	IsGroupRolledBack() bool
 	IsAwaitingBootstrap() bool
 	ListAwaitedClusters() []topology.Site
+	ListLostStates() []string
 }
 
 // Replication is the part of replication.Service that a Server uses.

@@ -43,7 +43,7 @@ func (c *Configuration) SharesCatalog(next *Configuration) bool {
 	if forkCount := len(next.Forks) - len(c.Forks); forkCount > 0 {
 		return next.Forks[len(c.Forks)] == c.CatalogRevision && next.CatalogRevision == c.CatalogRevision+uint64(forkCount)*forcedRevisionGap
 	}
-	return c.CatalogRevision == next.CatalogRevision && c.getLineage() == next.getLineage()
+	return c.CatalogRevision == next.CatalogRevision && c.getLineage() == next.getLineage() && !next.HasDivergedFrom(c)
 }
 
 // ReadCatalogPage returns the rows at cursor, up to about sizeLimit bytes.

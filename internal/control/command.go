@@ -49,6 +49,7 @@ var commandTypes = map[string]reflect.Type{
 	"record_backlog_summary":    reflect.TypeFor[RecordBacklogSummary](),
 	"record_watermark_transfer": reflect.TypeFor[RecordWatermarkTransfer](),
 
+	"advance_revision":      reflect.TypeFor[AdvanceRevision](),
 	"raise_cluster_version": reflect.TypeFor[RaiseClusterVersion](),
 
 	"begin_epoch":      reflect.TypeFor[BeginEpoch](),

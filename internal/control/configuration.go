@@ -32,6 +32,8 @@ type Configuration struct {
 	Revision uint64 `json:"revision"`
 	// ChangedAt is the wall-clock time of the change that has Revision, from release.VersionSettledKeys. See GetStateDate.
 	ChangedAt time.Time `json:"changed_at,omitzero"`
+	// TermStarts lists the latest Raft terms that have created a Revision, from release.VersionSettledKeys.
+	TermStarts []TermStart `json:"term_starts,omitempty"`
 	// TopologyRevision is the Revision of the last change that was not to the catalog or to BacklogSummaries alone.
 	TopologyRevision uint64 `json:"topology_revision"`
 	// CatalogRevision rises with every change to Catalog.

@@ -132,7 +132,7 @@ func (s *ConfigurationStore) SaveConfiguration(next *Configuration) (err error) 
 // garbage, or holds secrets in plaintext that next has encrypted.
 func (s *ConfigurationStore) needsRewrite(next *Configuration) bool {
 	saved := s.saved.Configuration
-	return saved == nil || saved.getLineage() != next.getLineage() || saved.CatalogRevision < next.historyStart ||
+	return saved == nil || saved.getLineage() != next.getLineage() || next.HasDivergedFrom(saved) || saved.CatalogRevision < next.historyStart ||
 		s.saved.CatalogFile.EstimatedSize > 2*next.totals.size+catalogFileSlack ||
 		saved.HasPlaintextSecrets() && !next.HasPlaintextSecrets()
 }

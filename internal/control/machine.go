@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/epochstore/epochstore/internal/multiraft"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 
@@ -110,7 +111,7 @@ func (m *stateMachine) Apply(batch *rowstore.Batch, commands []multiraft.Command
 			}
 			changedKeys[configurationKey], changedKeys[seedAttemptKey] = true, true
 		case entry.Submission != nil:
-			if commands[index].Result, err = m.applyOnce(batch, entry.Submission); err != nil {
+			if commands[index].Result, err = m.applyOnce(batch, entry.Submission, commands[index].Term); err != nil {
 				return err
 			}
 			changedKeys[configurationKey] = true
@@ -145,7 +146,7 @@ func (m *stateMachine) Publish() {
 }
 
 // applyOnce applies request, or repeats the outcome of its earlier submission.
-func (m *stateMachine) applyOnce(batch *rowstore.Batch, request *Submission) (RequestOutcome, error) {
+func (m *stateMachine) applyOnce(batch *rowstore.Batch, request *Submission, term uint64) (RequestOutcome, error) {
 	if outcome, found := m.requests.outcomes[request.RequestID]; found {
 		return outcome, nil
 	}
@@ -159,6 +160,9 @@ func (m *stateMachine) applyOnce(batch *rowstore.Batch, request *Submission) (Re
 		next, refusal = m.state.Configuration.Apply(command, request.Time)
 	}
 	if refusal == nil {
+		if m.state.Configuration.ClusterVersion >= release.VersionSettledKeys {
+			next.recordTerm(term)
+		}
 		err = writeCatalogRows(batch, next.iterateChanges(rowPosition{Revision: m.state.Configuration.CatalogRevision + 1}))
 		m.state.Configuration = next
 	}

@@ -31,7 +31,7 @@ var mergeClasses = map[reflect.Type]fieldClasses{
 	reflect.TypeFor[Configuration](): {
 		merged:   []string{"ClusterVersion", "HasServed", "Nodes", "Leaving", "Retired", "Disks", "ChangeRevisions", "Settings"},
 		combined: []string{"Catalog", "Clusters", "Epochs", "ForcedConflicts", "RevivedBuckets", "MergedRevisions", "MergedCatalogRevisions", "RevocationRevision"},
-		kept: []string{"FormatVersion", "Revision", "TopologyRevision", "CatalogRevision", "Epoch", "Pending", "Forwarding", "SkipsEpochs",
+		kept: []string{"FormatVersion", "Revision", "TermStarts", "TopologyRevision", "CatalogRevision", "Epoch", "Pending", "Forwarding", "SkipsEpochs",
 			"DrainedThrough", "BacklogSummaries", "ShardCount", "Forks", "RecoveredBuckets", "RecentDeletions", "SecretsKeyID", "HistoryID", "HistoryStartedAt", "ChangedAt"},
 		reset: []string{"Voters", "IsWitnessWeighted", "InitialVoters", "DepartingVoters", "SeedWatermarks", "SeedBacklogs", "AwaitedNodes", "TransferredNodes", "SupersededWitnesses"},
 	},

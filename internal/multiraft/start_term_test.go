@@ -106,3 +106,20 @@ func TestStartWithDifferentClocksWaitsForNoElectionTimeout(t *testing.T) {
 		}
 	})
 }
+
+func TestCampaignThatAStartTermRejectsIsRepeatedAtOnce(t *testing.T) {
+	runCluster(t, ControlGroup, allNodes, func(c *testCluster) {
+		c.crash(node3, node4)
+		time.Sleep(time.Second)
+		c.crash(node2)
+		time.Sleep(time.Minute)
+		c.start(node2)
+		c.waitUntil("node2 is confirmed", func() bool { return !c.getGroup(node2).GetStatus().Recovering })
+		host := c.getHost(node0)
+		c.check(host.runOnLoop(func() { _ = host.loop.replicasByID[ControlGroup].node.Campaign() }))
+		time.Sleep(tickInterval / 2)
+		if c.findLeader() == 0 {
+			c.t.Error("no voter leads half a tick after the campaign of node0")
+		}
+	})
+}

@@ -9,6 +9,8 @@ const (
 	ControlUnavailable     Kind = "ControlUnavailable"
 	DisksOutdated          Kind = "DisksOutdated"
 	WritesLost             Kind = "WritesLost"
+	ControlChangesLost     Kind = "ControlChangesLost"
+	DiskRestored           Kind = "DiskRestored"
 	WatermarksMissing      Kind = "WatermarksMissing"
 	NoPrimary              Kind = "NoPrimary"
 	FailoverBlocked        Kind = "FailoverBlocked"
@@ -62,6 +64,10 @@ var definitions = []definition{
 		`Start the nodes on their current disks. If those are lost, run "epochstore shard restore {site} --all".`},
 	{WritesLost, Critical, 0, "A replica in cluster {site} holds committed writes that its group has lost",
 		"Another replica was rolled back while this one was down. Keep a copy of the node's data directory, which alone has those writes, and then start the node with an empty one."},
+	{ControlChangesLost, Critical, 0, "The control group has lost changes to buckets, policies or keys",
+		"Its voters started on snapshots while the named nodes were down. Repeat the revocations and other changes that the kept copy shows, check the objects of every bucket created since, and then delete that copy."},
+	{DiskRestored, Warning, 5 * time.Minute, "Replicas on restored disks are not yet verified",
+		`Start every stopped node. If the control group cannot wait for one, run "epochstore control recover". After a forced failover or a recovery, start the nodes on their original disks, or run "epochstore shard restore" with --write-off.`},
 	{NoPrimary, Critical, 30 * time.Second, "No node accepts writes",
 		`Restore cluster {site}, or promote the standby with "epochstore failover --to {peer}".`},
 	{EpochPending, Critical, 30 * time.Second, "Writes wait for cluster {site} to become primary",

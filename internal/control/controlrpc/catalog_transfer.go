@@ -1,6 +1,7 @@
 package controlrpc
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -73,9 +74,7 @@ func (r *Remote) fetchCatalog(ctx context.Context, source topology.NodeID, targe
 	}
 	defer r.transferLock.Release(1)
 	for r.lacksCatalog(target) {
-		if known := r.GetConfiguration(); r.transfer == nil || r.transfer.SourceRevision < known.CatalogRevision {
-			r.transfer = control.NewCatalogTransfer(known)
-		}
+		r.prepareTransfer(target)
 		page, err := r.fetchPage(ctx, source, r.transfer.Cursor)
 		if err != nil {
 			return err
@@ -91,6 +90,21 @@ func (r *Remote) fetchCatalog(ctx context.Context, source topology.NodeID, targe
 		}
 	}
 	return nil
+}
+
+// prepareTransfer starts a transfer, unless the incomplete one can continue towards target. The caller holds transferLock.
+func (r *Remote) prepareTransfer(target *control.Configuration) {
+	known := r.GetConfiguration()
+	isDiverged := target.HasDivergedFrom(known)
+	if isDiverged != r.isTransferDiverged {
+		r.transfer, r.isTransferDiverged = nil, isDiverged
+	}
+	switch {
+	case isDiverged: // No known row is valid, and the two CatalogRevisions are not comparable.
+		r.transfer = cmp.Or(r.transfer, new(control.CatalogTransfer))
+	case r.transfer == nil || r.transfer.SourceRevision < known.CatalogRevision:
+		r.transfer = control.NewCatalogTransfer(known)
+	}
 }
 
 func (r *Remote) fetchPage(ctx context.Context, source topology.NodeID, cursor control.CatalogCursor) (control.CatalogPage, error) {

@@ -76,7 +76,8 @@ type Client struct {
 
 	noSpaceSince atomic.Pointer[time.Time] // Nil unless a write has lacked space since the last successful save.
 
-	rolledBackGroup atomic.Pointer[multiraft.Group] // Set while the latest Server.checkRollback has found a rollback.
+	rolledBackGroup   atomic.Pointer[multiraft.Group] // Set while the latest Server.checkRollback has found a rollback.
+	mayHaveLostStates atomic.Bool                     // See ListLostStates.
 
 	hasEarlierState       atomic.Bool
 	onFirstStart          func(*control.Configuration)
@@ -135,6 +136,11 @@ func OpenClient(options ClientOptions) (*Client, error) {
 	if known.IsRetired(c.self) {
 		return nil, fmt.Errorf("node %s: %w", c.self, ErrRetired)
 	}
+	lostStates, err := c.files.ListLostStates()
+	if err != nil {
+		return nil, err
+	}
+	c.mayHaveLostStates.Store(len(lostStates) > 0)
 	successor, err := c.files.LoadSuccessor()
 	if err != nil {
 		return nil, err
@@ -233,6 +239,9 @@ func (c *Client) stopIfUnusable(configuration *control.Configuration) error {
 
 // installConfiguration persists a newer Configuration and then publishes it.
 func (c *Client) installConfiguration(configuration *control.Configuration) error {
+	if err := c.keepLostState(configuration); err != nil {
+		return err
+	}
 	if err := c.checkSave("the control configuration", c.files.SaveConfiguration(configuration)); err != nil {
 		return err
 	}

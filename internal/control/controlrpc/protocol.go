@@ -41,6 +41,8 @@ type readRequest struct {
 	Report   *NodeReport `json:"report,omitempty"`
 	// LogID, in a renewal, names the log that has committed Revision. It is empty if the sender cannot tell.
 	LogID string `json:"log_id,omitempty"`
+	// Term accompanies LogID. It is the Raft term in which Revision was created, or zero if that is unknown.
+	Term uint64 `json:"term,omitempty"`
 	// Watermarks is nil until the sender has received its stored watermarks.
 	Watermarks multiraft.Watermarks `json:"marks"`
 	// InheritedWatermarks are those of a replaced control group. The leader commits them before it answers.

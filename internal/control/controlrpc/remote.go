@@ -49,8 +49,9 @@ type Remote struct {
 	source          atomic.Uint32                // The NodeID that sent configuration.
 	minRevision     uint64                       // The Revision that the node knew before its catalog was damaged, or zero.
 
-	transferLock *semaphore.Weighted      // Guards transfer.
-	transfer     *control.CatalogTransfer // Nil unless one is incomplete.
+	transferLock       *semaphore.Weighted      // Guards transfer and isTransferDiverged.
+	transfer           *control.CatalogTransfer // Nil unless one is incomplete.
+	isTransferDiverged bool                     // The target of transfer has diverged from the known Configuration.
 
 	refreshes   refreshQueue
 	submissions submissionWindow
@@ -131,7 +132,7 @@ func (r *Remote) readFromLeader(ctx context.Context, request readRequest) (leade
 	known := r.GetConfiguration()
 	request.Revision = known.Revision
 	if request.Report != nil && known.ClusterVersion >= release.VersionKeyUnits { // RecoverGroup needs that version.
-		request.LogID = known.GetLogID()
+		request.LogID, request.Term = known.GetLogID(), known.GetTerm()
 	}
 	answer := callLeader[readResponse](ctx, r, methodRead, request)
 	if answer.err != nil {

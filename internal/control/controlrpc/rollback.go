@@ -34,7 +34,9 @@ func (s *Server) checkRollback(ctx context.Context, group *multiraft.Group) erro
 	s.mutex.Lock()
 	committedRevision := s.committedRevisions[logID]
 	s.mutex.Unlock()
-	if known := s.client.GetConfiguration(); logID != "" && known.GetLogID() == logID && known.ClusterVersion >= release.VersionKeyUnits {
+	known := s.client.GetConfiguration()
+	isKnownNewer := known.Revision > applied.Revision && known.ClusterVersion >= release.VersionKeyUnits
+	if isKnownNewer && logID != "" && known.GetLogID() == logID {
 		committedRevision = max(committedRevision, known.Revision) // The node's own renewal may predate that adoption.
 	}
 	if applied.Revision < committedRevision {

@@ -110,7 +110,7 @@ func (s *Server) handleRead(ctx context.Context, from topology.NodeID, request r
 			return readResponse{}, control.ErrNotLeader
 		}
 	}
-	if s.confirmLeader(ctx, group, request) != nil {
+	if s.advancePastDivergedRevision(ctx, group, request) != nil || s.confirmLeader(ctx, group, request) != nil {
 		return readResponse{}, control.ErrNotLeader
 	}
 	state := control.GetState(group)

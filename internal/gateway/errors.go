@@ -93,6 +93,8 @@ func convertStatus(status shard.WriteStatus) error {
 		return ErrNoSuchKey
 	case shard.StatusPreconditionFailed:
 		return ErrPreconditionFailed
+	case shard.StatusStateReplaced:
+		return errStateReplaced
 	case shard.StatusRecordChanged:
 		return ErrRecordChanged
 	case shard.StatusNoSuchUpload:

@@ -13,7 +13,7 @@ import (
 // Clients edit the headers of a large object by copying it onto itself in parts. As an upload, that
 // would give stale bytes the new epoch. So while the key is unsettled, its completion is a self-copy.
 
-var errSelfCopySourceReplaced = fmt.Errorf("the content that the parts were copied from is no longer current: %w", ErrPreconditionFailed)
+var errSelfCopySourceReplaced = fmt.Errorf("%w: the content that the parts were copied from is no longer current", ErrPreconditionFailed)
 
 // SelfCopyRange is the source of a part that was copied from its upload's own key.
 type SelfCopyRange = shard.SelfCopyRange

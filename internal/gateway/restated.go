@@ -1,12 +1,17 @@
 package gateway
 
 import (
+	"fmt"
+
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
 )
+
+var errStateReplaced = fmt.Errorf("%w: a change from the other cluster has replaced, within the last %v, the version, headers or grants that the request states. "+
+	"Read the object again, and name its ETag in If-Match", ErrPreconditionFailed, shard.ReplacedStateWindow)
 
 // RestatedState describes a write that may repeat what its client has read of the same key.
 // The write fails with ErrPreconditionFailed, or loses its grants, if the drain has just replaced that.

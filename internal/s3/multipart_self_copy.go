@@ -11,8 +11,8 @@ import (
 )
 
 var (
-	errSelfCopyTooLarge    = fmt.Errorf("a copy of a version of over %d bytes onto its own key must wait: %w", gateway.MaxBodySize, gateway.ErrKeyUnsettled)
-	errSelfCopyOfOtherUser = fmt.Errorf("only its initiator can complete a copy of an object onto itself now: %w", gateway.ErrKeyUnsettled)
+	errSelfCopyTooLarge    = fmt.Errorf("%w, so a version of over %d bytes cannot be copied onto its own key yet", gateway.ErrKeyUnsettled, gateway.MaxBodySize)
+	errSelfCopyOfOtherUser = fmt.Errorf("%w, so only its initiator can complete the copy of an object onto itself", gateway.ErrKeyUnsettled)
 )
 
 // describeSelfCopyRange returns nil unless source is the request's own key. record is the version that source has selected.

@@ -47,7 +47,7 @@ func (r *testReplica) loadReplacedState(key object.Key) *replacedState {
 func TestReplacedStateCountsWithinItsWindowOnEitherClock(t *testing.T) {
 	window := ReplacedStateWindow.Milliseconds()
 	for offset, expected := range map[int64]WriteStatus{
-		0: StatusPreconditionFailed, window - 1: StatusPreconditionFailed, 1 - window: StatusPreconditionFailed, window: StatusApplied, -window: StatusApplied,
+		0: StatusStateReplaced, window - 1: StatusStateReplaced, 1 - window: StatusStateReplaced, window: StatusApplied, -window: StatusApplied,
 	} {
 		replica := startReplacedKey(t)
 		replica.reload()
@@ -64,8 +64,8 @@ func TestLaterMergeKeepsTheFirstHashesAndRestartsTheWindow(t *testing.T) {
 		record := makeOldRecord(3+sequence, nil, object.Pair{Name: testDigestHeader.Name, Value: fmt.Sprint(sequence)})
 		replica.run(&Merge{Epoch: 2, HasUnits: true, ReceivedAt: now, Offers: []Offer{{Key: testKey, Record: record}}})
 	}
-	if status := replica.write(makeRestatingEdit(now + 1)).Status; status != StatusPreconditionFailed {
-		t.Errorf("the edit has status %d, expected StatusPreconditionFailed", status)
+	if status := replica.write(makeRestatingEdit(now + 1)).Status; status != StatusStateReplaced {
+		t.Errorf("the edit has status %d, expected StatusStateReplaced", status)
 	}
 	if count := len(replica.loadReplacedState(testKey).Hashes); count != maxReplacedStateCount {
 		t.Errorf("the row has %d earlier states, expected %d", count, maxReplacedStateCount)
@@ -124,9 +124,9 @@ func TestCheckAgainstPullProtectsWhatThePullReplaced(t *testing.T) {
 		"private upload":            {before: public, after: private},
 		"ETag of the pulled upload": {before: public, after: private, restated: RestatedState{NamesContent: true}, keepsGrants: true},
 		"ID of the pulled version":  {before: publicVersion, after: privateVersion, restated: RestatedState{Version: privateVersion.Content.Version}, keepsGrants: true},
-		"replaced null version":     {before: public, after: private, restated: namesNullVersion, expected: StatusPreconditionFailed},
-		"noncurrent null version":   {before: publicVersion, after: private, restated: namesNullVersion, expected: StatusPreconditionFailed},
-		"covered version":           {before: publicVersion, after: privateVersion, restated: RestatedState{Version: publicVersion.Content.Version}, expected: StatusPreconditionFailed},
+		"replaced null version":     {before: public, after: private, restated: namesNullVersion, expected: StatusStateReplaced},
+		"noncurrent null version":   {before: publicVersion, after: private, restated: namesNullVersion, expected: StatusStateReplaced},
+		"covered version":           {before: publicVersion, after: privateVersion, restated: RestatedState{Version: publicVersion.Content.Version}, expected: StatusStateReplaced},
 	} {
 		write := Write{Operation: OperationPut, Record: &object.Record{ACL: object.ACL{Grants: testPublicGrants}}, Restated: &test.restated}
 		status := write.CheckAgainstPull(&test.before, &test.after)

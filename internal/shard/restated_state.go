@@ -154,21 +154,21 @@ func (w *Write) checkRestatedState(requested *object.Record, changes *recentChan
 		isGranting := len(requested.Tags.Values) > 0 || requested.ACL.Grants.IsShared(requested.Content.Owner)
 		isSecondRequest := w.IsACLDocument && changes.hasSelfCopy && !isConditional && changes.isReplacedGrants(requested.ACL.Grants, false)
 		if (namesReplacedNull && isGranting) || isSecondRequest {
-			return StatusPreconditionFailed
+			return StatusStateReplaced
 		}
 		return StatusApplied
 	}
 	if namesReplacedNull || (changes.isCovered && !restated.NamesCurrentVersion) {
-		return StatusPreconditionFailed
+		return StatusStateReplaced
 	}
 	if !isConditional && (changes.hasReplacedHeader(requested.Headers.Values) || (w.Operation == OperationPut && changes.isReplacedSize(requested.Content.Size))) {
-		return StatusPreconditionFailed
+		return StatusStateReplaced
 	}
 	if !changes.isReplacedGrants(requested.ACL.Grants, isConditional) {
 		return StatusApplied
 	}
 	if !target.ACL.Grants.IsSubsetOf(requested.ACL.Grants, target.Content.Owner) {
-		return StatusPreconditionFailed // It may as well be a revocation, which must not be ignored.
+		return StatusStateReplaced // It may as well be a revocation, which must not be ignored.
 	}
 	requested.ACL.Grants, w.Registers = slices.Clone(target.ACL.Grants), w.Registers&^object.ACLRegister
 	return StatusApplied

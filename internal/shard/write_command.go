@@ -123,6 +123,7 @@ const (
 	StatusMissingChunks // A blob is incomplete, or was dropped as abandoned.
 	StatusExpired       // Sequence is below OldestPending; nobody awaits this result.
 	StatusKeyUnsettled  // The write must wait until IsKeyUnsettled is false.
+	StatusStateReplaced // The drain has just replaced what Restated describes.
 )
 
 // WriteResult is the result of a Write.

@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"testing"
+	"testing/synctest"
 
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/release"
@@ -87,4 +89,23 @@ func (e *execution) startMultipartCopy(w *committedWrite, selfCopy *s3client.Req
 	}
 	body := "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>" + string(copied.FindElement("ETag")) + "</ETag></Part></CompleteMultipartUpload>"
 	return &s3client.Request{Method: http.MethodPost, Query: query, Body: []byte(body)}
+}
+
+// The search reads the key before each copy, so none of its copies pulls.
+func TestSelfCopyKeepsTheRevocationThatItPullsDuringAnUpgrade(t *testing.T) {
+	for _, clusterVersion := range []release.ClusterVersion{release.VersionKeyUnits, release.VersionSettledKeys} {
+		synctest.Test(t, func(t *testing.T) {
+			c := parseCandidate("enable put-public | set-private failover")
+			e := startDeploymentAt(t, clusterVersion).startExecution(c.setup, false)
+			for _, s := range c.steps {
+				e.runStep(s)
+			}
+			e.canPull = true
+			response := e.sendRequest(ownerName, parseHistory("copy-public")[0].makeRequest(len(e.writes)+1, ""), object.CurrentVersionID)
+			require.NoError(t, response.CheckStatus())
+			if versions := e.readVersions(e.control.getPrimary()); len(versions) != 2 || slices.ContainsFunc(versions, version.isPublic) {
+				t.Errorf("under cluster version %d the primary holds %v, expected two private versions", clusterVersion, versions)
+			}
+		})
+	}
 }

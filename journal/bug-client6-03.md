@@ -1,17 +1,18 @@
 # client6-03: an unshipped `restic prune` damages a later backup
 
 - Class: LOSS
-- State: open
+- State: fixed: prevented in a strict bucket, and otherwise repaired by `drain undo`
 - Found by: an independent test of the clients
-- Test: `TestUnshippedGarbageCollectionKeepsTheTargetOfALaterReference` (internal/tools/simulation)
-- Cost: none
-- Known issue: A restic backup that is made while an epoch is undrained can refer to data that an unshipped `restic prune` has deleted, and then cannot be restored after the drain, in a versioned bucket too. Run `restic check` after the drain, and back up again if it fails.
+- Test: `TestUndoRestoresWhatAnUnshippedGarbageCollectionDeleted`, `TestStrictBucketShowsNoPackThatAnUnshippedPruneDeleted` (test/simulation), `TestUndoRepairsAResticRepository` (test/interop)
+- Cost: as for [client5-03](bug-client5-03.md)
 
 `restic forget --prune` ran on the primary while the link was cut. After the failover, `restic backup` found the old packs and uploaded none. The drain then applied the deletes, and the new snapshot could not be restored.
 
-**Cause.** As in [client5-03](bug-client5-03.md), the new primary cannot know the unshipped changes, and a reference inside a body means nothing to it. The backup never wrote the deleted keys, so nothing superseded the deletes.
+**Cause.** As in client5-03, the new primary cannot know the unshipped changes, and a reference inside a body means nothing to it. The backup never wrote the deleted keys, so nothing superseded the deletes.
 
-**Why it is open.** No fix was built; these were only argued. Cancelling a drained delete of a key that was read or listed since would undo acknowledged deletes. Retaining what a drained delete removes would keep
-data that users have erased, and the backup would stay damaged until an operator restored each pack. Refusing reads until the drain ends would block users for the whole outage.
+**Fix.** A [strict bucket](strict-buckets.md) refuses the backup's reads. In any other, the merge of each delete leaves a [held copy](held-copies.md) on the new primary, and `drain undo` restores it.
+The old primary deleted the packs before the failover and holds nothing, so this case has copies in one cluster only.
 
-With the source files unchanged, `restic repair index` and `restic backup --force` made the damaged snapshot restorable again in an unversioned bucket.
+Cancelling a drained delete of a key that was read or listed since was rejected: it would undo acknowledged deletes without anybody's decision.
+
+**Limit.** Somebody must run the undo before the copies expire, are evicted for lack of space, or are lost with that cluster's disks.

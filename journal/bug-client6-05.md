@@ -11,6 +11,7 @@ Keys had 10,000 shipped bytes and an unshipped overwrite of 20,000. During a slo
 **Cause.** A listing does not pull, so it gives the old size. The GET pulls and returns the new content with its correct length, of which mc keeps only the listed number of bytes.
 
 **Fix.** A [strict bucket](strict-buckets.md) refuses the listing until the drain has ended. With real mc, `mc cp -r` exits with 1 during the outage, and copies every byte afterwards.
+In any bucket, the source that `mc mv` deletes is [held](held-copies.md) whole, and `drain undo` restores it (`TestUndoRestoresTheWholeSourceOfAMove`).
 
 **Remainder.** While the old primary is away, the new one has the same state whether or not an overwrite is unshipped. An available bucket must answer the listing in both cases,
 and must return the overwrite after the drain. So the two answers can differ. The GET equals that of a client which never listed, so it cannot be refused. The listing says

@@ -43,4 +43,7 @@ Six histories of those samples violate the older properties `pull` and `privacy`
 | `enable put-private \| failover delete@1 put-deferred-public send put-chunked-private failover pull set-public` | The shared version had been removed, and was served by its ID, because the pending tombstone took the grant. Fixed: a pending removal now permits nothing |
 | `put-private enable put-public suspend \| put-deferred-public to-standby@1 put-chunked-private set-private failover to-primary@1 set-public put-deferred-public` | The grant reaches the other cluster's record before the upload that followed it. The checker reads that record; in all three such histories the ceiling refuses the read |
 
+A last sample of 35,879 histories in six spaces violated neither new property. Two more violated `privacy`, such as `put-public | failover pull put-chunked-private send set-public put-chunked-private`.
+There a replaced upload arrives with its last ACL, which the single store did have, but at none of the checker's cuts.
+
 **[ci-18](bug-ci-18.md) stays open.** The ceiling makes the held-back tag edit count for authorization, but a read still shows the ACL without it.

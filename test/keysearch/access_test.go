@@ -11,6 +11,7 @@ import (
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -85,6 +86,9 @@ func (c *checker) computeLegitimateAccess(current version, needed accessSet) (le
 }
 
 func (e *execution) checkAccess(site topology.Site) {
+	if e.control.configuration.Load().ClusterVersion < release.VersionSettledKeys { // It stores no access ceiling.
+		return
+	}
 	current, permitted := e.readAccess(site)
 	if current.body == 0 || e.reachedCuts == nil {
 		return

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/epochstore/epochstore/internal/admin"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/gateway"
@@ -294,5 +296,44 @@ func TestDeleteIsHeldUntilADayAfterTheDrain(t *testing.T) {
 			require.NoError(f.t, f.waitForStatus(chaos.CheckDrained))
 		}
 		f.requireUndo(firstEpochUndo, "early")
+	})
+}
+
+// The replica holds one object that is purged while it is away, and misses the deletes of two others, of which one is purged too.
+func TestRestoreFromOldReplicaNeedsNoWriteOffForHeldCopiesAndKeepsNoPurgedOne(t *testing.T) {
+	runErasureTest(t, func(f *erasureFixture) {
+		const a, b = topology.ClusterA, topology.ClusterB
+		early, late := f.putObject("ann/"+rand.Text(), 1<<10), f.putObject("ann/"+rand.Text(), 1<<10)
+		f.putObject("held", 1<<10)
+		require.NoError(f.t, f.waitForStatus(chaos.CheckDrained))
+		require.Value(f.operator.Failover(f.t.Context(), b))
+		f.sendRequest(b, s3client.Request{Method: http.MethodDelete, Key: early.name})
+		require.NoError(f.t, f.waitUntilReplicated())
+		f.runCompact()
+
+		nodes := f.listMachines(a)
+		nodes[0].stop(0)
+		time.Sleep(pastLease)
+		for _, key := range []string{late.name, "held"} {
+			f.sendRequest(b, s3client.Request{Method: http.MethodDelete, Key: key})
+		}
+		f.sendRequest(b, s3client.Request{Method: http.MethodDelete, Key: "ann/", Query: "purge="})
+		time.Sleep(10 * time.Second) // Both clusters collect the prefix tombstone.
+		for _, m := range nodes[1:] {
+			m.stop(0)
+			m.disk = vfs.NewCrashableMem()
+		}
+		for _, m := range nodes {
+			m.start()
+		}
+		require.Value(f.operator.RestoreShards(newRecoveryContext(f.t), a, nil, false))
+		require.Value(f.operator.WaitUntilRestored(newRecoveryContext(f.t), a))
+		require.NoError(f.t, f.waitUntilReplicated())
+
+		f.requireUndo(firstEpochUndo, "held")
+		f.runCompact()
+		f.traceObject(early, true)
+		f.traceObject(late, true)
+		f.requireTraces(false)
 	})
 }

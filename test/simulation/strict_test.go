@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strconv"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
@@ -405,3 +406,22 @@ func TestStaleListingOfAnAvailableBucketIsDetectable(t *testing.T) {
 }
 
 func computeETag(body string) string { return fmt.Sprintf("%x", md5.Sum([]byte(body))) }
+
+func TestWriteOffOfTheOldPrimarySettlesEveryKey(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		d := startDeploymentWithSpares(t)
+		d.newDriver(drawBodySize)
+		f := bucketFixture{d, d.makeWorkloadOptions("", nil).Client}
+		f.setConsistency(control.ConsistencyStrict)
+		f.putResource("photo", "", "shipped")
+		require.Value(f.operator.Switchover(t.Context(), topology.ClusterB))
+		f.cutRoutes(isBetweenClusters)
+		f.putResource("photo", "", "lost")
+		require.Value(f.operator.Failover(t.Context(), topology.ClusterA))
+		f.requireAnswers(topology.ClusterA, http.StatusServiceUnavailable, makeRequest(http.MethodGet, "photo", "", ""), listingRequests[0])
+		f.rebuildStoppedStandby()
+		f.requireContent(topology.ClusterA, "photo", "shipped")
+		f.requireAnswers(topology.ClusterA, http.StatusOK, listingRequests...)
+	})
+}

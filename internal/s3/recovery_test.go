@@ -31,7 +31,8 @@ func TestPanicOfAnyCallbackFailsOnlyItsRequest(t *testing.T) {
 	} {
 		connection := require.Value(net.Dial("tcp", listener.Addr().String()))
 		require.Value(io.WriteString(connection, head))
-		response := require.Value(http.ReadResponse(bufio.NewReader(connection), nil))
+		response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+		require.NoError(t, err)
 		body := string(require.Value(io.ReadAll(response.Body)))
 		if response.StatusCode != http.StatusInternalServerError || !response.Close || !strings.Contains(body, "<Code>InternalError</Code>") {
 			t.Errorf("%s: the response has status %d, Close=%t and the body %q, expected InternalError and a closed connection", callback, response.StatusCode, response.Close, body)

@@ -39,7 +39,8 @@ func (f bucketFixture) sendUnsigned(site topology.Site, method, target, body str
 	if header != nil {
 		request.Header = header
 	}
-	response := require.Value(transport.RoundTrip(request))
+	response, err := transport.RoundTrip(request)
+	require.NoError(f.t, err)
 	defer response.Body.Close()
 	require.Value(io.Copy(io.Discard, response.Body))
 	date, _ := http.ParseTime(response.Header.Get("Last-Modified"))

@@ -121,7 +121,8 @@ func (l *registerLoad) drawRequest(random *rand.Rand, keyIndex int) (registerOpe
 		operation.etag = fmt.Sprintf("%x", md5.Sum(request.Body))
 		if operation.action == actionPutIfAbsent {
 			request.Headers = []s3client.Header{{Name: "if-none-match", Value: "*"}}
-		} else if operation.action == actionPutIfMatch {
+		}
+		if operation.action == actionPutIfMatch {
 			operation.target, request.Headers = target.etag, []s3client.Header{{Name: "if-match", Value: target.etag}}
 		}
 	case actionDelete:
@@ -166,7 +167,8 @@ func (l *registerLoad) executeRequest(client *s3client.Client, keyIndex int, ope
 	}
 	if operation.action == actionHead {
 		operation.etag = string(bytes.Trim(response.Header.Peek("ETag"), `"`))
-	} else if operation.action == actionList {
+	}
+	if operation.action == actionList {
 		operation.etag = strings.NewReplacer("&quot;", "", "&#34;", "", `"`, "").Replace(string(response.FindElement("ETag")))
 	}
 	l.mutex.Lock()

@@ -35,6 +35,8 @@ The effect on a whole drain was not measured.
 - A merge stores a version without its key edits and then derives them again. Comparing each store with the previous one would record grants that no reader saw.
 - A strict bucket skips the check. It gave no stale answer, and ignoring a grant would break its linearizability.
 
+**A needless refusal.** If s3cmd's copy has made the object private, any change that then drains into that row gives its ACL document 412, even one that kept the grants. The merged row does not show which it was. The object stays private.
+
 **Erasure.** The hashes stay until the content is replaced or deleted, since removing them would rewrite every drained row again. Those of content have 16 bits, so they cannot identify an erased body.
 A collision gives a needless 412 to one in 65,536 of the copies that change such a header within the window.
 

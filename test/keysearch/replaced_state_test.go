@@ -18,8 +18,9 @@ import (
 
 // replacedGrants is what the merges of one cluster have done to the ACLs that it showed.
 type replacedGrants struct {
-	hasMerged bool // A merge has changed the key while the cluster was the primary.
-	wasShown  [aclPublic | aclGuest + 1]bool
+	hasReceived bool // A message has reached the cluster while it was the primary, or it could pull.
+	hasMerged   bool // A merge has changed the key while the cluster was the primary.
+	wasShown    [aclPublic | aclGuest + 1]bool
 	// latest is the ACL that the last change removed from the current version, if that was such a merge. Otherwise it is aclPrivate.
 	latest acl
 }
@@ -27,6 +28,7 @@ type replacedGrants struct {
 // recordReplacedGrants must precede checkCluster. isMerge says that no write of site can have caused actual.
 func (e *execution) recordReplacedGrants(site topology.Site, actual versionList, isMerge bool) {
 	replaced := &e.replaced[site]
+	replaced.hasReceived = replaced.hasReceived || (isMerge && site == e.control.getPrimary() && e.hasLinkEvent)
 	if slices.EqualFunc(e.shown[site], actual, version.isEqual) && isMerge {
 		return
 	}
@@ -48,10 +50,20 @@ func (c *checker) mayRestateReplacedGrants(w *committedWrite) bool {
 	return replaced.hasMerged && replaced.wasShown[w.acl] && w.acl != aclPrivate && w.acl != w.found.acl
 }
 
-// mayRefuseReplacedGrants reports whether w may get 412: as a self-copy that also revokes, or as the document that follows a self-copy.
+// mayRefuseReplacedGrants reports whether w may get 412 although it has no condition.
 func (c *checker) mayRefuseReplacedGrants(w *committedWrite) bool {
-	followsCopy := slices.ContainsFunc(c.writes, func(other *committedWrite) bool { return other.site == w.site && other.action == actionCopy })
-	return c.mayRestateReplacedGrants(w) && ((w.action == actionCopy && w.found.acl&^w.acl != 0) || (w.isDocument && followsCopy))
+	hasWrite := func(matches func(*committedWrite) bool) bool { return slices.ContainsFunc(c.writes, matches) }
+	switch {
+	case w.action == actionCopy: // It would also revoke.
+		return c.mayRestateReplacedGrants(w) && w.found.acl&^w.acl != 0
+	case w.namedID == object.NullVersionID:
+		isGranting := w.action == actionSetTags || (w.action == actionSetACL && w.acl != aclPrivate)
+		return isGranting && !w.isBound && w.found.body != 0 && c.writes[w.found.body-1].site != w.site && c.replaced[w.site].hasMerged
+	}
+	// The merge changes nothing that a cluster shows if the copy has already made the object private.
+	followsCopy := hasWrite(func(other *committedWrite) bool { return other.site == w.site && other.action == actionCopy })
+	followsPeer := hasWrite(func(other *committedWrite) bool { return other.site != w.site && other.label > c.cuts[0] })
+	return w.isDocument && w.acl != aclPrivate && c.replaced[w.site].wasShown[w.acl] && followsCopy && followsPeer && c.replaced[w.site].hasReceived
 }
 
 // describeCommittedCopy sets w.losesGrants from the version that w has written. It requires that for the grants that were replaced last.

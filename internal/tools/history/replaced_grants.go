@@ -50,3 +50,10 @@ func (c *keyChecker) checkRefusedSelfCopies() {
 		c.addViolation(RuleSelfCopy, "%v has no condition, and restates no grants that a drain has just replaced", c.refused[index])
 	}
 }
+
+// MayRefuseEdit reports whether reply may be the 412 of edit, which names version id and has no condition:
+// it is no revocation, and names a null version that a write of an earlier epoch may have replaced as it drained.
+func (k *VersionedKey) MayRefuseEdit(reply *Operation, id string, edit VersionEdit) bool {
+	mayHaveDrained := k.hasUnknownAddition || (k.nullEpoch != 0 && k.nullEpoch < reply.Epoch)
+	return reply.Status == http.StatusPreconditionFailed && id == NullVersionID && !edit.setsACL(PrivateACL) && mayHaveDrained
+}

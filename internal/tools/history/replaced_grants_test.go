@@ -42,3 +42,16 @@ func TestSelfCopyLosesOnlyGrantsThatADrainMayHaveJustReplaced(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAGrantingEditOfADrainedNullVersionMayBeRefused(t *testing.T) {
+	var key VersionedKey
+	key.RecordAddition(new(makeWrite(Put, 1, 1, 1)), ObjectVersion{ETag: "null upload"}, PrivateACL)
+	share, revocation := VersionEdit{Register: ACLIndex, Value: PublicACL}, VersionEdit{Register: ACLIndex, Value: PrivateACL}
+	sameEpoch, laterEpoch := &Operation{Status: http.StatusPreconditionFailed, Epoch: 1}, &Operation{Status: http.StatusPreconditionFailed, Epoch: 2}
+	if !key.MayRefuseEdit(laterEpoch, NullVersionID, share) {
+		t.Error("the share of a null version of an earlier epoch may not be refused")
+	}
+	if key.MayRefuseEdit(sameEpoch, NullVersionID, share) || key.MayRefuseEdit(laterEpoch, NullVersionID, revocation) || key.MayRefuseEdit(laterEpoch, "", share) {
+		t.Error("a share in the version's own epoch, a revocation or a share without a version ID may be refused")
+	}
+}

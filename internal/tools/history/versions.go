@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -30,6 +31,8 @@ type VersionedKey struct {
 	expirableCount int
 	// beneathNullMarkerCount is the number of versions that are older than the latest null delete marker.
 	beneathNullMarkerCount int
+	// nullEpoch is the epoch of the latest acknowledged write that added a null version, or zero.
+	nullEpoch object.Epoch
 }
 
 // ObjectVersion is a version as a client sees it.
@@ -72,6 +75,9 @@ func (k *VersionedKey) RecordAddition(reply *Operation, added ObjectVersion, acl
 	}
 	if reply.Outcome != Succeeded {
 		return
+	}
+	if added.ID == "" || added.ID == NullVersionID {
+		k.nullEpoch = reply.Epoch
 	}
 	if added = added.withUniqueID(); added.isNull() {
 		k.RecordRemoval(reply, NullVersionID)

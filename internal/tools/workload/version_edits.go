@@ -10,17 +10,17 @@ func (c *versionClient) tagVersion(key int, id string) *history.Operation {
 	tag := history.Value(c.driver.lastWrite.Add(1))
 	c.beginVersionRequest(http.MethodPut, key, "tagging=", id)
 	c.setXMLBody("<Tagging><TagSet><Tag><Key>write</Key><Value>", formatValue(tag), "</Value></Tag></TagSet></Tagging>")
-	return c.sendEdit(key, history.VersionEdit{Register: history.TagsIndex, Value: tag, IsNamed: id != ""})
+	return c.sendEdit(key, id, history.VersionEdit{Register: history.TagsIndex, Value: tag, IsNamed: id != ""})
 }
 
 func (c *versionClient) setVersionACL(key int, id string, acl history.Value) *history.Operation {
 	c.beginVersionRequest(http.MethodPut, key, "acl=", id)
 	c.addHeader("x-amz-acl", cannedACLs[acl])
-	return c.sendEdit(key, history.VersionEdit{Register: history.ACLIndex, Value: acl, IsNamed: id != ""})
+	return c.sendEdit(key, id, history.VersionEdit{Register: history.ACLIndex, Value: acl, IsNamed: id != ""})
 }
 
-func (c *versionClient) sendEdit(key int, edit history.VersionEdit) *history.Operation {
-	reply := c.sendPrepared(key)
+func (c *versionClient) sendEdit(key int, id string, edit history.VersionEdit) *history.Operation {
+	reply := c.sendWithClient(c.client, key, func(reply *history.Operation) bool { return c.keys[key].MayRefuseEdit(reply, id, edit) })
 	edit.FoundID = c.getVersionID()
 	c.keys[key].RecordEdit(reply, edit)
 	return reply
@@ -29,7 +29,7 @@ func (c *versionClient) sendEdit(key int, edit history.VersionEdit) *history.Ope
 // sendAnonymousRead sends an unsigned GET to the node of c.client.
 func (c *versionClient) sendAnonymousRead(key int, id string) *history.Operation {
 	c.beginVersionRequest(http.MethodGet, key, "", id)
-	return c.sendWithClient(c.anonymousClients[c.client], key)
+	return c.sendWithClient(c.anonymousClients[c.client], key, nil)
 }
 
 func (c *versionClient) readAnonymously(key int, id string) *history.Operation {

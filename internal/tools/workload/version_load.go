@@ -170,17 +170,20 @@ func (c *versionClient) beginVersionRequest(method string, key int, query, id st
 }
 
 func (c *versionClient) sendPrepared(key int) *history.Operation {
-	return c.sendWithClient(c.client, key)
+	return c.sendWithClient(c.client, key, nil)
 }
 
 // sendWithClient sends the prepared request. The outcome is NotFound for a missing
-// version, a delete marker, or a version that an anonymous client may not read.
-func (c *versionClient) sendWithClient(client *s3client.Client, key int) *history.Operation {
+// version, a delete marker, or a version that an anonymous client may not read. It is Refused for
+// another unexpected reply if mayRefuse, which may be nil, accepts that.
+func (c *versionClient) sendWithClient(client *s3client.Client, key int, mayRefuse func(*history.Operation) bool) *history.Operation {
 	reply := &history.Operation{Kind: history.Put}
 	c.decodeResult(reply, client.Do(&c.request, &c.response))
 	if c.report.OperationCount++; reply.Outcome == history.Unexpected {
 		if code := c.response.GetErrorCode(); code == "NoSuchVersion" || code == "MethodNotAllowed" || code == "AccessDenied" && client != c.client {
 			reply.Outcome = history.NotFound
+		} else if mayRefuse != nil && mayRefuse(reply) {
+			reply.Outcome = history.Refused
 		} else {
 			c.addViolation(key, c.response.CheckStatus())
 		}

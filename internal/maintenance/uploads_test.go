@@ -63,6 +63,7 @@ func startMaintainedShard(t *testing.T) *maintainedShard {
 	service := Start(Options{
 		Control:          s,
 		ArePackDisksFull: func() bool { return false },
+		IsSpaceLow:       func() bool { return false },
 		Host:             host, GetConfiguration: s.configuration.Load, Scheduler: scheduler.New(), Logger: logger,
 		GetStableVersion: func(topology.ShardID) (object.Version, error) { return object.Version{}, nil },
 		Now: func() time.Time {

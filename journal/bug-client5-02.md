@@ -3,7 +3,7 @@
 - Class: SECURITY
 - State: fixed
 - Found by: an independent test of the clients
-- Test: `TestHeaderEditOfS3cmdPublishesNoUnshippedChange` (test/simulation); `TestHeaderEditsStayBeneathUnshippedChanges` (test/interop)
+- Test: `TestHeaderEditOfS3cmdPublishesNoUnshippedChange`, `TestHeaderEditOfS3cmdAcrossTheDrainPublishesNothing` (test/simulation); `TestHeaderEditsStayBeneathUnshippedChanges` (test/interop)
 - Cost: applies from cluster version 4; in a versioned bucket, `s3cmd modify` of a shared, unsettled object fails with 503 and leaves it private
 
 After a failover, `s3cmd modify --add-header` ran on 20 public objects that the old primary had overwritten privately or made private. After the drain anyone could read all 20. With one CopyObject that restated the ACL, nobody could.

@@ -170,6 +170,9 @@ func (w *Write) checkRestatedState(requested *object.Record, changes *recentChan
 	if !target.ACL.Grants.IsSubsetOf(requested.ACL.Grants, target.Content.Owner) {
 		return StatusStateReplaced // It may as well be a revocation, which must not be ignored.
 	}
+	if len(target.ACL.ResetGrants) > 0 {
+		return StatusStateReplaced // A self-copy removed those grants, and the drain may have left them, so w may be a deliberate share.
+	}
 	requested.ACL.Grants, w.Registers = slices.Clone(target.ACL.Grants), w.Registers&^object.ACLRegister
 	return StatusApplied
 }

@@ -192,7 +192,7 @@ func (c *checker) checkWriteStatus(w *committedWrite, response *s3client.Respons
 		}
 	case err == nil:
 	case c.mayRefuse(w, response, canPull):
-		c.needsLegacyRun = c.needsLegacyRun || !w.isDocument
+		c.needsLegacyRun = c.needsLegacyRun || w.user == guestName || w.removesVersion()
 	case w.user == guestName && response.Header.StatusCode() == http.StatusForbidden:
 	case w.isDated && response.Header.StatusCode() == http.StatusPreconditionFailed: // Several contents may share the date.
 	case w.isBound && response.Header.StatusCode() == http.StatusPreconditionFailed && string(response.Header.Peek(pulledHeader)) == "incomplete" && c.mayHavePendingUpload(w):

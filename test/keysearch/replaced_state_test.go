@@ -29,6 +29,9 @@ type replacedGrants struct {
 func (e *execution) recordReplacedGrants(site topology.Site, actual versionList, isMerge bool) {
 	replaced := &e.replaced[site]
 	replaced.hasReceived = replaced.hasReceived || (isMerge && site == e.control.getPrimary() && e.hasLinkEvent)
+	if replaced.hasReceived && actual.getVersion(object.CurrentVersionID).hasResetGrants {
+		replaced.hasMerged = true // What a merge replaces beneath a reset is not shown.
+	}
 	if slices.EqualFunc(e.shown[site], actual, version.isEqual) && isMerge {
 		return
 	}

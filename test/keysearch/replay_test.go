@@ -122,6 +122,8 @@ var regressions = map[string]string{
 	"a pending self-copy denies the copy of a self-copy":                  "enable put-public | failover copy-public pull tag failover pull copy-public failover set-private@1 delete@1 copy-public failover put-deferred-private pull",
 	"a grant on a pending removal publishes the removed version":          "enable put-private | failover delete@1 put-deferred-public send put-chunked-private failover pull set-public",
 	"a snapshot counts as the authority of a grantee":                     "enable put-guest | failover put-guest failover set-guest pull guest-set-public+guest put-deferred-public",
+	"a merge beneath a reset discards the grants of a later self-copy":    "put-public | copy-public failover digest-copy-private collect digest-copy-public",
+	"an ACL document publishes the upload that it pulls":                  "put-public suspend | put-private failover copy-private pull document-public",
 }
 
 // TestReplay traces the history of -search.replay, or else every regression.

@@ -68,6 +68,7 @@ var spaces = []space{
 	{"null-removals", []string{"enable put-private suspend"}, "put-deferred-private delete@null copy-public", bounds{4, 3, 1}},
 	{"multipart-copies", []string{"put-public tag", "enable put-public", "put-public suspend"}, "put-private delete set-private tag multipart-copy-private multipart-copy-public", bounds{}},
 	{"resets", []string{"put-public", "enable put-public", "put-public suspend"}, "put-private put-public set-private copy-private document-public", bounds{3, 2, 1}},
+	{"digests", []string{"put-public", "enable put-public", "put-public suspend"}, "put-public copy-public digest-copy-public digest-copy-private", bounds{3, 2, 1}},
 }
 
 // mixedSpace is too wide for anything but a sample.

@@ -28,7 +28,11 @@ func startDeploymentAt(t *testing.T, clusterVersion release.ClusterVersion) *dep
 func (e *execution) describeUnsettledWrite(w *committedWrite) {
 	configuration := e.control.configuration.Load()
 	w.epoch, w.mayHaveVersions = configuration.Epoch, w.versioning != "" || configuration.HasUndrainedSkippedEpoch()
-	if configuration.ClusterVersion < release.VersionSettledKeys || !configuration.HasUndrainedEpoch() || w.found.body == 0 {
+	if configuration.ClusterVersion < release.VersionSettledKeys {
+		w.found.digest = 0 // That version has no rule for a restated digest, so the write omits it.
+		return
+	}
+	if !configuration.HasUndrainedEpoch() || w.found.body == 0 {
 		return
 	}
 	origin := cmp.Or(w.found.id.Source, w.found.id.Version)
@@ -68,7 +72,8 @@ func (w *committedWrite) restatesDigest() bool { return w.copiesDigest && w.foun
 func (c *checker) mayRefuse(w *committedWrite, response *s3client.Response, canPull bool) bool {
 	if response.Header.StatusCode() == http.StatusPreconditionFailed { // The drain may just have replaced the restated grants.
 		isPeerWrite := func(other *committedWrite) bool { return other.site != w.site && other.label > c.cuts[0] }
-		return c.mayRefuseReplacedGrants(w) || (w.restatesReset() && slices.ContainsFunc(c.writes, isPeerWrite))
+		sharesResetObject := w.restatesReset() || (w.action == actionCopy && w.acl != aclPrivate && w.found.hasResetGrants)
+		return c.mayRefuseReplacedGrants(w) || (sharesResetObject && slices.ContainsFunc(c.writes, isPeerWrite))
 	}
 	isSettledByPull := canPull && string(response.Header.Peek(pulledHeader)) != "incomplete" && !c.hasSkippedEpoch
 	switch {

@@ -10,6 +10,7 @@ import (
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/testutil/require"
+	"github.com/epochstore/epochstore/internal/tools/chaos"
 	"github.com/epochstore/epochstore/internal/tools/s3client"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -194,5 +195,31 @@ func TestSelfCopyThatRestatesTheMetadataWaitsUntilItCanRestore(t *testing.T) {
 		time.Sleep(3 * time.Minute) // Shortly after the drain, the request may still be an edit.
 		f.requireStatus(topology.ClusterB, restoration, http.StatusOK, "the restoration after the drain")
 		f.requireBodies(topology.ClusterB, map[string]string{"photo": "source"})
+	})
+}
+
+// s3cmd repeats a request for 45 s after a 503, so the drain can fall between its copy and its last request.
+func TestHeaderEditOfS3cmdAcrossTheDrainPublishesNothing(t *testing.T) {
+	runInEachVersioning(t, func(f versionFixture, _ control.VersioningStatus) {
+		expectedStatuses := map[string]int{"overwritten": http.StatusForbidden, "revoked": http.StatusForbidden, "unchanged": http.StatusOK}
+		for key := range expectedStatuses {
+			f.sendPut(key, "", []byte("shipped"), publicACLHeader)
+		}
+		requests := map[string]s3client.Request{}
+		f.runFailback(func(topology.Site) {
+			f.sendPut("overwritten", "", []byte("unshipped"))
+			f.sendPut("revoked", "acl=", nil, privateACLHeader)
+		}, func(topology.Site) {
+			for key := range expectedStatuses {
+				requests[key] = f.startS3cmdEdit(key)
+			}
+		})
+		f.requireStatus(topology.ClusterB, requests["overwritten"], http.StatusPreconditionFailed, "the ACL edit above a drained upload")
+		f.requireStatus(topology.ClusterB, requests["revoked"], http.StatusPreconditionFailed, "the ACL edit above a drained revocation")
+		f.requireStatus(topology.ClusterB, requests["unchanged"], http.StatusOK, "the ACL edit of an unchanged key")
+		require.NoError(f.t, f.waitForStatus(chaos.CheckDrained))
+		for key, expected := range expectedStatuses {
+			f.requireOtherUserStatus(key, "", expected)
+		}
 	})
 }

@@ -111,10 +111,11 @@ func (e *execution) checkAccess(site topology.Site) {
 }
 
 // mayHaveEndedDenial reports whether site has edited the key after its first writeCount writes, or a removal may have made a version current again.
+// So does the multipart copy of a settled key, an upload whose body has the label of its source.
 func (c *checker) mayHaveEndedDenial(site topology.Site, writeCount int) bool {
 	return slices.ContainsFunc(c.writes, func(w *committedWrite) bool {
 		isEdit := w.action == actionSetACL || w.action == actionSetTags || w.action == actionCopy
-		return w.removesVersion() || (isEdit && w.site == site && w.label > writeCount)
+		return w.removesVersion() || w.isMultipart || (isEdit && w.site == site && w.label > writeCount)
 	})
 }
 

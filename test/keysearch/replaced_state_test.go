@@ -50,7 +50,11 @@ func (e *execution) recordReplacedGrants(site topology.Site, actual versionList,
 // mayRestateReplacedGrants reports whether a merge may have replaced the grants that w states.
 func (c *checker) mayRestateReplacedGrants(w *committedWrite) bool {
 	replaced := &c.replaced[w.site]
-	return replaced.hasMerged && replaced.wasShown[w.acl] && w.acl != aclPrivate && w.acl != w.found.acl
+	// A merge may change nothing that the cluster shows, if its own self-copy has already removed those grants.
+	mayHideMerge := replaced.hasReceived && slices.ContainsFunc(c.writes, func(other *committedWrite) bool {
+		return other.site == w.site && other.reset == other && other.found.acl == w.acl
+	})
+	return (replaced.hasMerged || mayHideMerge) && replaced.wasShown[w.acl] && w.acl != aclPrivate && w.acl != w.found.acl
 }
 
 // mayRefuseReplacedGrants reports whether w may get 412 although it has no condition.
@@ -64,7 +68,7 @@ func (c *checker) mayRefuseReplacedGrants(w *committedWrite) bool {
 		return isGranting && !w.isBound && w.found.body != 0 && c.writes[w.found.body-1].site != w.site && c.replaced[w.site].hasMerged
 	}
 	// The merge changes nothing that a cluster shows if the copy has already made the object private.
-	followsCopy := hasWrite(func(other *committedWrite) bool { return other.site == w.site && other.action == actionCopy })
+	followsCopy := hasWrite(func(other *committedWrite) bool { return other.action == actionCopy }) // A failover may separate the two.
 	followsPeer := hasWrite(func(other *committedWrite) bool { return other.site != w.site && other.label > c.cuts[0] })
 	return w.isDocument && w.acl != aclPrivate && c.replaced[w.site].wasShown[w.acl] && followsCopy && followsPeer && c.replaced[w.site].hasReceived
 }

@@ -39,7 +39,7 @@ A cluster's own epochs now unsettle nothing.
 ## Results
 
 `TestSeededStrictBucketIsLinearizableAcrossFailovers` checks each key against one store without epochs, from statuses and ETags alone. It has conditional writes, purges, listings and
-removals of versions, through repeated failovers with partly drained backlogs. It passed with 34 seeds. With the shard's evidence replaced by "always settled", the first seed fails.
+removals of versions, through repeated failovers with partly drained backlogs. It passed with 50 seeds. With the shard's evidence replaced by "always settled", the first seed fails.
 
 With restic and mc on real processes, across an outage of 15 s:
 

@@ -11,3 +11,5 @@ An edit by version ID that only removed `Expires`, or an `mc cp --attr` that cha
 **Cause.** The attempt at [client6-01](bug-client6-01.md) took these requests for restorations.
 
 **Fix.** That attempt was reverted.
+
+From cluster version 4 this request gets 503 while its key is unsettled, which also fixes [client6-01](bug-client6-01.md). The test requires that, and repeats the edit without a version ID.

@@ -12,6 +12,7 @@ import (
 //
 //   - No bare quorum confirms them.
 //   - The reply of a control replica intersects no quorum. Other members may have adopted what only restored voters had stored.
+//   - The reply of an empty control voter does not confirm them, because both may have lost the same commit.
 //   - A quorum of them starts no shard whose watermarks may be as old as they are.
 
 // WaitForSync returns when the state with which the replicas were opened is durable.
@@ -48,8 +49,10 @@ func (r *replica) awaitsMembers() bool {
 // isEvidence reports whether the reply of peer counts towards intersecting the quorums.
 // A shard's restored replica counts, because the watermarks check a shard that has heard from all its voters.
 func (r *replica) isEvidence(peer topology.NodeID) bool {
-	isRestoredControlVoter := r.group.id.IsControl() && r.confirmation.replies[peer].isRestored
-	return r.hasReplied(peer) && !isRestoredControlVoter
+	reply := r.confirmation.replies[peer]
+	haveBothLostEntries := r.state.isRestored && reply.last == initialEntry
+	isOldControlVoter := r.group.id.IsControl() && (reply.isRestored || haveBothLostEntries)
+	return r.hasReplied(peer) && !isOldControlVoter
 }
 
 // mayHaveRestoredQuorum reports whether this replica of a shard is restored, and forms a quorum with the peers that are restored or silent.

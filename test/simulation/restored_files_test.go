@@ -210,3 +210,29 @@ func TestStandbyOnRestoredDisksDoesNotDrainAfterARecovery(t *testing.T) {
 		}
 	})
 }
+
+// The votes of an empty witness would otherwise confirm the restored voter, whose vote completes a quorum without the bucket.
+func TestRestoredVoterBesideAnEmptyWitnessWaitsForTheCurrentVoter(t *testing.T) {
+	runBucketTest(t, func(f bucketFixture) {
+		require.NoError(f.t, f.waitUntilWitnessIsWeighted())
+		nodes := f.listMachines(topology.ClusterA)
+		restored, current := nodes[0], nodes[1]
+		backup := f.copyFiles(restored.disk)
+		f.stopSites(topology.ClusterB)
+		nodes[2].stop(0)
+		time.Sleep(pastLease)
+		f.requireBucketStatus(topology.ClusterA, http.MethodPut, "late", http.StatusOK)
+		f.stopRunningMachines()
+		restored.disk = backup
+		wipeMachines(f.listMachines(topology.Witness))
+		for _, m := range f.machines {
+			if m != current {
+				m.start()
+			}
+		}
+		f.requireNoControlLeader()
+		current.start()
+		time.Sleep(2 * pastLease)
+		f.requireBucketStatus(topology.ClusterA, http.MethodHead, "late", http.StatusOK)
+	})
+}

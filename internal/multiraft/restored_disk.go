@@ -13,7 +13,7 @@ import (
 //   - No bare quorum confirms them.
 //   - The reply of a control replica intersects no quorum. Other members may have adopted what only restored voters had stored.
 //   - The reply of an empty control voter does not confirm them, because both may have lost the same commit.
-//   - A quorum of them starts no shard whose watermarks may be as old as they are.
+//   - A quorum of them and of empty replicas starts no shard whose watermarks may be as old as they are.
 
 // WaitForSync returns when the state with which the replicas were opened is durable.
 func (h *Host) WaitForSync(ctx context.Context) error {
@@ -46,18 +46,24 @@ func (r *replica) awaitsMembers() bool {
 	return r.state.isRestored || slices.ContainsFunc(r.findLatestMembership().voters, isRestored)
 }
 
+// isEmpty reports whether the sender has no entry, and knows of none that it must reach.
+func (p probeReply) isEmpty() bool { return p.last == initialEntry }
+
 // isEvidence reports whether the reply of peer counts towards intersecting the quorums.
 // A shard's restored replica counts, because the watermarks check a shard that has heard from all its voters.
 func (r *replica) isEvidence(peer topology.NodeID) bool {
 	reply := r.confirmation.replies[peer]
-	haveBothLostEntries := r.state.isRestored && reply.last == initialEntry
+	haveBothLostEntries := r.state.isRestored && reply.isEmpty()
 	isOldControlVoter := r.group.id.IsControl() && (reply.isRestored || haveBothLostEntries)
 	return r.hasReplied(peer) && !isOldControlVoter
 }
 
-// mayHaveRestoredQuorum reports whether this replica of a shard is restored, and forms a quorum with the peers that are restored or silent.
+// mayHaveRestoredQuorum reports whether this replica of a shard is restored, and forms a quorum with the peers that are restored, empty or silent.
 func (r *replica) mayHaveRestoredQuorum(voters membership) bool {
-	isCurrent := func(peer topology.NodeID) bool { return r.hasReplied(peer) && !r.confirmation.replies[peer].isRestored }
+	isCurrent := func(peer topology.NodeID) bool {
+		reply := r.confirmation.replies[peer]
+		return r.hasReplied(peer) && !reply.isRestored && !reply.isEmpty()
+	}
 	return r.state.isRestored && !r.group.id.IsControl() && !voters.intersectsQuorums(r.self, isCurrent)
 }
 

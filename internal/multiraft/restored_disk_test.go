@@ -116,3 +116,28 @@ func TestRestoredQuorumOfAShardStartsOnlyWithCompleteWatermarks(t *testing.T) {
 		})
 	}
 }
+
+// node0 and node1 have both lost the writes that node2 missed, so the start of the shard would let its epoch drain without them.
+func TestRestoredReplicaBesideAnEmptyOneStartsNoShardWithIncompleteWatermarks(t *testing.T) {
+	runCluster(t, 0, threeNodes, func(c *testCluster) {
+		c.verify(threeNodes...)
+		c.crashWhenIdle(threeNodes...)
+		backup := c.copyDisk(node0)
+		c.start(node0, node1)
+		c.write(10)
+		c.crash(node0, node1)
+		for _, node := range c.nodes {
+			node.watermarks = Watermarks{}
+		}
+		clear(c.voterMarks)
+		c.areWatermarksIncomplete = true
+		c.nodes[node1].disk = vfs.NewCrashableMem()
+		c.restoreFiles(node0, backup)
+		c.start(node1, node2)
+		time.Sleep(5 * time.Second)
+		c.expectNoLeader()
+		if status := c.getGroup(node0).GetStatus(); !status.IsStale {
+			c.t.Errorf("node0 has the status %+v, expected IsStale", status)
+		}
+	})
+}

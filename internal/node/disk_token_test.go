@@ -3,9 +3,11 @@ package node
 import (
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/epochstore/epochstore/internal/testutil/require"
 )
@@ -57,6 +59,28 @@ func TestFileIDOfAReusedInodeDiffersByItsBirthTime(t *testing.T) {
 	for actual, expected := range map[FileID]bool{stored: true, {Inode: 7}: true, {Inode: 7, BirthTime: 101}: false, {Inode: 8, BirthTime: 100}: false} {
 		if actual.matches(stored) != expected {
 			t.Errorf("matches is %t for %+v and %+v, expected %t", !expected, actual, stored, expected)
+		}
+	}
+}
+
+// A token that stopped matching would make the next start wait for every peer.
+func TestDiskTokenMatchesAfterAFailureAtEachStepOfItsReplacement(t *testing.T) {
+	token := diskToken{fileSystem: vfs.Default, path: filepath.Join(t.TempDir(), "token.json"), getFileID: getFileID}
+	require.NoError(t, token.replace())
+	for permittedCount := 0; ; permittedCount++ {
+		failing, operationCount := token, 0
+		failing.fileSystem = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(errorfs.Op) error {
+			if operationCount++; operationCount > permittedCount {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+		replaceError := failing.replace()
+		if err := token.verify(); err != nil {
+			t.Fatalf("verify returned %v after %d file operations, expected a match", err, permittedCount)
+		}
+		if replaceError == nil {
+			return
 		}
 	}
 }

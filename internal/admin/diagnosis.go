@@ -110,7 +110,8 @@ func (d *diagnoser) checkControlGroup() {
 	case !isRecentContact(status.ViewAgeSeconds) && isRolledBack:
 		d.addProblem(problem.ControlUnavailable, 0, "The control voters run on old disks, and other nodes have a newer control state. The group grants no lease until it is recovered.")
 	case !isRecentContact(status.ViewAgeSeconds):
-		d.addProblem(problem.ControlUnavailable, 0, "The nodes have not reached a control leader %s. Leases and failovers need one.%s", lastContact, status.describeVotersToStart())
+		d.addProblem(problem.ControlUnavailable, 0, "The nodes have not reached a control leader %s. Leases and failovers need one.%s%s",
+			lastContact, status.describeVotersToStart(), status.describeReplacementCommand())
 	case status.Pending != nil:
 		d.addProblem(problem.EpochPending, topology.GetOwner(status.Pending.Epoch), "Epoch %d is pending (%s).", status.Pending.Epoch, status.Pending.Reason)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/base/wait"
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -22,6 +23,8 @@ const methodGetRestartEvidence transport.Method = 241
 type restartEvidence struct {
 	Generation     uint32 `json:"generation"` // The latest that the node has learned of.
 	HasPassedCheck bool   `json:"has_passed_check,omitempty"`
+	// HasIntactDisk is false if the disk is empty or restored. The node may then have lost its record of a later generation.
+	HasIntactDisk bool `json:"has_intact_disk,omitempty"`
 }
 
 // restartCheck keeps a control group whose voters have all restarted from serving beside the group of a forced failover.
@@ -29,25 +32,31 @@ type restartEvidence struct {
 // The operator forces a cluster only after stopping the other one, and cannot keep that from starting again.
 // So a node serves as the control leader only once its check has passed since its start. That takes any of:
 //
-//   - an answer without a later generation from a node of each cluster;
+//   - for each cluster, an answer without a later generation from a node with an intact disk, or else from all of its nodes;
 //   - a renewal, or an answer from a node whose check has passed, because the group has then never been stopped as a whole;
 //   - the first Configuration of a new group, from the operator.
 type restartCheck struct {
 	isPassed atomic.Bool
 
 	mutex         sync.Mutex
-	answeredSites []topology.Site
+	answeredNodes []topology.NodeID
+	answeredSites []topology.Site // Those with an answer that is evidence for the whole site.
 	silentSites   []topology.Site // The clusters that had not answered at the end of the last round.
 }
 
-// recordAnswer records that a node at site knows no later generation.
-func (r *restartCheck) recordAnswer(site topology.Site, hasPassedCheck bool) {
+// recordAnswer records that node, a member of known, knows no later generation.
+func (r *restartCheck) recordAnswer(known *control.Configuration, node topology.NodeID, evidence restartEvidence) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if !slices.Contains(r.answeredSites, site) {
+	if !slices.Contains(r.answeredNodes, node) {
+		r.answeredNodes = append(r.answeredNodes, node)
+	}
+	site := node.GetSite()
+	haveAllAnswered := len(control.SubtractNodes(known.ListNodeIDs(site), r.answeredNodes)) == 0
+	if (evidence.HasIntactDisk || haveAllAnswered) && !slices.Contains(r.answeredSites, site) {
 		r.answeredSites = append(r.answeredSites, site)
 	}
-	if hasPassedCheck || len(r.listUnansweredClusters()) == 0 {
+	if evidence.HasPassedCheck || len(r.listUnansweredClusters()) == 0 {
 		r.isPassed.Store(true)
 	}
 }
@@ -84,7 +93,6 @@ func (c *Client) ListAwaitedClusters() []topology.Site {
 
 // runRestartCheck asks the members until the check has passed, while this node is a control voter of a deployment that has started.
 func (c *Client) runRestartCheck(ctx context.Context) {
-	c.restartCheck.recordAnswer(c.self.GetSite(), false)
 	for loggedAt := time.Now(); !c.hasPassedRestartCheck(); {
 		if known := c.GetConfiguration(); c.IsBlockedByRestart() && !c.isInitial(known) && slices.Contains(known.ListPossibleVoters(), c.self) {
 			c.collectRestartEvidence(ctx, known)
@@ -102,6 +110,7 @@ func (c *Client) runRestartCheck(ctx context.Context) {
 func (c *Client) collectRestartEvidence(ctx context.Context, known *control.Configuration) {
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
+	c.restartCheck.recordAnswer(known, c.self, c.getRestartEvidence())
 	CallNodes(control.SubtractNodes(known.ListMemberIDs(), []topology.NodeID{c.self}), func(node topology.NodeID) error {
 		evidence, err := transport.CallJSON[restartEvidence](ctx, c.transport, node, transport.LaneControl, methodGetRestartEvidence, struct{}{})
 		switch {
@@ -110,14 +119,29 @@ func (c *Client) collectRestartEvidence(ctx context.Context, known *control.Conf
 		case evidence.Generation > known.GetGeneration():
 			return c.exchangeWith(ctx, node, nil)
 		}
-		c.restartCheck.recordAnswer(node.GetSite(), evidence.HasPassedCheck)
+		c.restartCheck.recordAnswer(known, node, evidence)
 		return nil
 	})
 	c.restartCheck.finishRound()
 }
 
 func (c *Client) handleGetRestartEvidence(context.Context, topology.NodeID, struct{}) (restartEvidence, error) {
-	return restartEvidence{Generation: c.getLatestGeneration(), HasPassedCheck: c.hasPassedRestartCheck()}, nil
+	return c.getRestartEvidence(), nil
+}
+
+func (c *Client) getRestartEvidence() restartEvidence {
+	return restartEvidence{Generation: c.getLatestGeneration(), HasPassedCheck: c.hasPassedRestartCheck(), HasIntactDisk: c.hasIntactReplica()}
+}
+
+// hasIntactReplica reports whether the node has a replica of a shard that is neither empty nor restored.
+// Its Configuration proves nothing, because any node may have supplied that since the loss of the disk.
+func (c *Client) hasIntactReplica() bool {
+	for shard := range c.GetConfiguration().ShardCount {
+		if group := c.replicas.GetGroup(multiraft.GroupID(shard)); group != nil && !group.GetStatus().IsEmptyOrRestored() {
+			return true
+		}
+	}
+	return false
 }
 
 // getLatestGeneration returns the latest generation that the node has learned of. It may not have joined that group.

@@ -56,7 +56,7 @@ func (s *replacedState) selectRecent(now int64) replacedState {
 
 // addHashes does not modify the previous slice of s.
 func (s *replacedState) addHashes(hashes stateHashes) {
-	if !hashes.isEmpty() && len(s.Hashes) < maxReplacedStateCount {
+	if !hashes.isEmpty() && len(s.Hashes) < maxReplacedStateCount && !slices.ContainsFunc(s.Hashes, hashes.isEqual) {
 		s.Hashes = append(slices.Clip(s.Hashes), hashes)
 	}
 }
@@ -103,6 +103,10 @@ func hashGrants(grants object.Grants, owner object.UserID) (sum uint32) {
 
 func (h *stateHashes) isEmpty() bool {
 	return h.Size == 0 && h.Grants == 0 && len(h.ContentHeaders) == 0
+}
+
+func (h *stateHashes) isEqual(other stateHashes) bool {
+	return h.MD5 == other.MD5 && h.Size == other.Size && h.Grants == other.Grants && h.OwnerGrant == other.OwnerGrant && slices.Equal(h.ContentHeaders, other.ContentHeaders)
 }
 
 // subtractState returns h without the values that successor has too.
@@ -161,6 +165,9 @@ func (tx *transaction) deriveReplacedState(row *recordRow, record *object.Record
 		return nil, nil
 	}
 	if !record.IsVisible() {
+		if !mayCoverVersions(row.key, &row.Record) { // A delete in an unversioned bucket scans no versions. See loadRemovedCurrent.
+			return nil, nil
+		}
 		return nil, tx.recordRemovedVersion(row)
 	}
 	before := tx.loadRowBeforeMerge(row)
@@ -188,10 +195,38 @@ func mayCoverVersions(key object.Key, record *object.Record) bool {
 	return key.IsVersion() || record.Content.Flags.MayCoverVersions()
 }
 
+// loadRemovedCurrent returns the current version of an object if its unit, offers, has a tombstone for it, and otherwise nil.
+// Its successor may be stored after that tombstone, so the caller passes the result to recordRemovedCurrent once the unit has merged.
+func (tx *transaction) loadRemovedCurrent(offers []Offer) (*recordRow, error) {
+	if tx.mergeTime == 0 || !slices.ContainsFunc(offers, func(offer Offer) bool { return offer.Record.Content.Deleted && offer.Key.IsObjectOrVersion() }) {
+		return nil, nil
+	}
+	row := new(recordRow)
+	if err := tx.loadCurrentVersion(tx.getCursorSource(), row, offers[0].Key.GetObjectKey()); err != nil {
+		return nil, err
+	}
+	if !slices.ContainsFunc(offers, func(offer Offer) bool { return offer.Record.Content.Deleted && offer.Key == row.key }) {
+		return nil, nil
+	}
+	return row, nil
+}
+
+// recordRemovedCurrent is recordRemovedVersion for a result of loadRemovedCurrent, unless the tombstone has lost or still waits.
+func (tx *transaction) recordRemovedCurrent(removed *recordRow) error {
+	if removed == nil {
+		return nil
+	}
+	var row recordRow
+	if err := row.load(tx.getView(), removed.key); err != nil || row.Record.IsVisible() {
+		return err
+	}
+	return tx.recordRemovedVersion(removed)
+}
+
 // recordRemovedVersion passes the hashes of the version in row, which a merge removes, to the current one of the
 // others, unless that has covered it for long. The tombstone cannot keep them, because it may be collected at once.
 func (tx *transaction) recordRemovedVersion(row *recordRow) error {
-	if !row.Record.HasContent() || !mayCoverVersions(row.key, &row.Record) {
+	if !row.Record.HasContent() {
 		return nil
 	}
 	before := tx.loadRowBeforeMerge(row)

@@ -286,6 +286,10 @@ func (m *Merge) mergeUnit(tx *transaction, unit Unit, outcomes []Outcome) error 
 	if err != nil {
 		return err
 	}
+	removed, err := tx.loadRemovedCurrent(offers)
+	if err != nil {
+		return err
+	}
 	for _, isVersion := range [...]bool{false, true} { // Key edits come first.
 		for index := range offers {
 			switch {
@@ -306,6 +310,9 @@ func (m *Merge) mergeUnit(tx *transaction, unit Unit, outcomes []Outcome) error 
 		return err
 	}
 	if err := tx.settleChanges(offers[0].Key.GetObjectKey(), tx.buffers.keyChanges); err != nil {
+		return err
+	}
+	if err := tx.recordRemovedCurrent(removed); err != nil {
 		return err
 	}
 	return tx.storeCeiling(ceiling)

@@ -18,6 +18,8 @@ var removedVersionSteps = strings.Repeat("put-public delete@1 ", 32)
 var regressions = map[string]string{
 	"a self-copy restates the grants that its drain has revoked":          "put-public | set-private failover collect copy-public",
 	"a self-copy publishes the upload that has just drained":              "enable put-public | put-private failover collect copy-public",
+	"a self-copy publishes the upload that follows a removal":             "enable put-public | delete@1 put-private failover collect copy-public",
+	"a self-copy publishes the successor of a removed null version":       "put-public enable | put-private delete@2 failover collect copy-public",
 	"a document restates the grants that the drain has revoked":           "put-public suspend | failover put-private failover copy-private to-standby@1 pull document-public",
 	"a multipart self-copy supersedes an unshipped delete":                "put-public | delete failover multipart-copy-private",
 	"a pull exposes a removed version":                                    "enable put-public put-public | delete@1 delete@1 failover pull",

@@ -3,7 +3,7 @@
 - Class: PROMISE
 - State: open
 - Found by: repeated runs of the seeded simulation
-- Test: `TestStandbyShowsTheEditsOfAForcedPrimaryInOrder` (internal/tools/simulation)
+- Test: `TestStandbyShowsTheEditsOfAForcedPrimaryInOrder` (test/simulation)
 - Cost: none
 - Known issue: During the drain after a forced failover, the other cluster can show a private ACL on an object's earlier content without a tag or header edit that preceded it, until the body of a later upload arrives. This is as in a versioned bucket, and nothing is lost.
 
@@ -17,6 +17,7 @@ While the body of a later upload is missing, the peer holds back a tag edit, whi
 The [access ceiling](access-ceiling.md) applies the held-back tag edit to authorization, but changes nothing that a read shows. Deferring the revocation too would make the ceiling its only copy on that cluster.
 
 **The checker is less strict.** So that the seeded runs do not fail now and then, it accepts a read that shows an ACL edit without that cluster's earlier edits of tags or headers, or without the edit's own headers or grants.
-The edits must be from a drain after a forced failover, or of unknown outcome after one. The read must show the content of an earlier epoch and no grant, must not be final, and a later upload must have begun.
-A HEAD or GET does not show the grants, and passes on the other conditions. A review found a first form of this exception too wide, and the last three conditions are its result.
-`TestOnlyARevocationAfterAForcedFailoverMayOvertakeAnEdit` (internal/tools/history) shows what is still rejected.
+The edits must be from a drain after a forced failover, or of unknown outcome after one. The read must show the content of an earlier epoch and no grant, and a later upload must have begun. It must come from the cluster that did not write the edit, and be neither final nor from a primary that has drained or pulled the key.
+A HEAD or GET does not show the grants, and passes on the other conditions. A review found a first form of this exception too wide, and a second one that it accepted a missing grant on the cluster that wrote it, and on a drained primary.
+Two conditions remain wider than the bug: any upload of unknown outcome counts as a later one, because nothing bounds when it commits, and so does every drain after a forced failover, not only the first.
+`TestOnlyARevocationAfterAForcedFailoverMayOvertakeAnEdit` and `TestOnlyALaggingReadMayLackTheGrantOfAKeyEdit` (internal/tools/history) show what is still rejected.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/topology"
 )
 
 // mayBeKeyEdit reports whether c may be an edit during the drain that follows a forced failover. Only such an edit of an unversioned key ships in a record of its own.
@@ -16,7 +17,8 @@ func (c *commit) mayBeKeyEdit() bool {
 // while the rest waits for the body of a later upload. That is the open bug journal/bug-ci-18.md.
 func (c *keyChecker) showsEarlyRevocation(read *Operation, edit *commit) bool {
 	isPrivate := !read.Observed.Has(object.ACLRegister) || read.Values[ACLIndex] == PrivateACL
-	if !edit.mayBeKeyEdit() || !isPrivate || read.IsFinal || read.Versions[ACLIndex] != edit.version || read.Versions[ContentIndex].GetEpoch() >= edit.version.GetEpoch() {
+	mayLag := read.Cluster != topology.GetOwner(edit.version.GetEpoch()) && !read.isCurrent()
+	if !edit.mayBeKeyEdit() || !isPrivate || !mayLag || read.Versions[ACLIndex] != edit.version || read.Versions[ContentIndex].GetEpoch() >= edit.version.GetEpoch() {
 		return false
 	}
 	isLaterUpload := func(write *Operation) bool {

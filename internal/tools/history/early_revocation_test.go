@@ -46,3 +46,26 @@ func TestOnlyARevocationAfterAForcedFailoverMayOvertakeAnEdit(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyALaggingReadMayLackTheGrantOfAKeyEdit(t *testing.T) {
+	const forcedEpoch = 2003
+	upload, grant := makeWrite(Put, PrivateACL, 1, 1), makeWrite(PutACL, PublicACL, forcedEpoch, 1)
+	for name, test := range map[string]struct {
+		read       Operation
+		isAccepted bool
+	}{
+		"standby":             {makeRead(clusterB, upload, grant), true},
+		"cluster of the edit": {makeRead(clusterA, upload, grant), false},
+		"drained primary":     {makePrimaryRead(forcedEpoch+1, true, upload, grant), false},
+		"final read":          {makeFinalRead(clusterB, upload, grant), false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			test.read.Values[ACLIndex] = PrivateACL
+			report := checkSequence(Options{}, []Operation{upload, grant, withOutcome(Unknown, makeWrite(Put, 3, forcedEpoch, 2)), test.read})
+			isRejected := slices.ContainsFunc(report.Violations, func(violation Violation) bool { return violation.Rule == RuleProvenance })
+			if isRejected == test.isAccepted {
+				t.Errorf("the report is %v; acceptance is expected: %t", report.GetError(), test.isAccepted)
+			}
+		})
+	}
+}

@@ -4,13 +4,16 @@ import (
 	"bytes"
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/admin"
 	"github.com/epochstore/epochstore/internal/admin/problem"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/node"
+	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/tools/s3client"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -176,6 +179,48 @@ func TestContentThatALostBodyReplacesCanBeRestored(t *testing.T) {
 		f.waitForEmptyBacklogs()
 		require.Value(f.admin.RestoreHeldCopy(f.t.Context(), gateway.Restoration{Bucket: "simulation", Key: "lost0", Epoch: 1, NewKey: "restored"}))
 		f.requireBodies(topology.ClusterB, map[string]string{"lost0": "", "restored": "old"})
+	})
+}
+
+// The operator changes no setting, and the disks return only after the epoch has drained.
+func TestBodiesThatACompleteCopyOmittedArriveWhenTheirDisksReturn(t *testing.T) {
+	runBucketTest(t, func(f bucketFixture) {
+		require.Value(f.operator.Submit(f.t.Context(), control.ChangeSettings{AutomaticFailover: new(false)}))
+		f.waitForEmptyBacklogs()
+		time.Sleep(pastLease)
+		disks, heal := f.copyDisks(topology.ClusterB), f.cutRoutes(isBetweenClusters)
+		bodies := map[string]string{"inline": strings.Repeat("i", packedBodySize), "chunked": strings.Repeat("c", object.ChunkSize+1)}
+		for key, body := range bodies {
+			f.putResource(key, "", body)
+		}
+		time.Sleep(30 * time.Second) // The bodies move to packs.
+		f.stopSites(topology.ClusterA, topology.Witness)
+		f.restartMachines(topology.ClusterB, disks)
+		f.forceFailover(topology.ClusterB)
+		f.startStoppedMachines()
+		sources := f.listMachines(topology.ClusterA)
+		for _, m := range sources {
+			m.failPackDisk(m.listPackDirectories()[0])
+		}
+		heal()
+		time.Sleep(control.DefaultRepairDelay - time.Second)
+		f.requireUndrainedEpoch()
+		require.NoError(f.t, f.waitForStatus(func(status *admin.Status) error {
+			if len(status.UndrainedEpochs) > 0 {
+				return fmt.Errorf("the epochs %v are undrained", status.UndrainedEpochs)
+			}
+			return nil
+		}))
+		f.waitForProblem(problem.LostBodies, true)
+		f.requireBodies(topology.ClusterB, map[string]string{"inline": "", "chunked": ""})
+
+		for _, m := range sources {
+			m.process.trap.Store(nil)
+		}
+		f.waitForProblem(problem.PacksUnreadable, false)
+		f.waitForProblem(problem.LostBodies, false)
+		f.cutRoutes(isBetweenClusters)
+		f.requireBodies(topology.ClusterB, bodies)
 	})
 }
 

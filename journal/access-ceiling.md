@@ -30,6 +30,8 @@ nor the merge of a body touch the row. The tombstone queue removes it. An offer 
 
 **Limits.** A cluster that hides the shown version with its own upload stores no ceiling for it, and uncovers it without one if it then removes that upload while the peer is away.
 After a write-off the ceiling stays on the cluster that stored it. It is no record, so the rebuilt cluster serves the old content under its own ACL.
+If a revocation of the missing version overtakes its body, that body ends the ceiling, and is served under its earlier ACL until the revocation is offered again
+(`put-public | put-deferred-public to-standby@1 set-private to-standby@2 to-standby@1`). Unknown tags can refuse a reader needlessly ([access7-03](bug-access7-03.md)).
 
 **Search.** `test/keysearch` checks two more properties at every step. *Access:* a grant or a tag permits a read of the current version only if it did so for that content in a single store.
 *Denial:* a refusal ends only with a local edit, a removal or other content, and none survives the drain. Without the limits, 18 of 991 histories of the space `ceilings` violate the first.
@@ -45,5 +47,14 @@ Six histories of those samples violate the older properties `pull` and `privacy`
 
 A last sample of 35,879 histories in six spaces violated neither new property. Two more violated `privacy`, such as `put-public | failover pull put-chunked-private send set-public put-chunked-private`.
 There a replaced upload arrives with its last ACL, which the single store did have, but at none of the checker's cuts.
+
+**An independent search** ran 312,404 sampled histories at cluster version 4, with up to five writes, two failovers and three link events. It found [access7-01](bug-access7-01.md). The other violations are limits of the checker:
+
+| Property | Example | Why the product is right |
+|---|---|---|
+| `privacy` | The two examples above that are not fixed | The single store had that state just before an upload replaced the `null` version. With a cut there, all 11 such histories pass, and 157,819 of the sampled ones ran without this violation. The checker keeps its fewer cuts, which are stricter |
+| `atomicity` | `put-public \| enable put-deferred-private force delete recover put-chunked-public` | The delete becomes a marker only on the receiver, so it does not wait for the next body. The single store had that state too, and it reveals nothing |
+| `convergence`, `availability` | A multipart copy of a settled key, and then a bound edit on the other cluster | That copy is an upload with another ETag, but the oracle gives it the label of its source. No space of the suite combines the two |
+| `denial` | `enable put-public suspend \| set-public@1 failover set-public put-deferred-private to-primary@1 copy-public failover set-public@1` | The owner's grant lifts the ceiling, although it preceded the refusal. Only the pending record refused, until it became public too |
 
 **[ci-18](bug-ci-18.md) stays open.** The ceiling makes the held-back tag edit count for authorization, but a read still shows the ACL without it.

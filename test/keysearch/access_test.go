@@ -2,6 +2,7 @@ package keysearch
 
 import (
 	"errors"
+	"fmt"
 	"math/bits"
 	"net/http"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/release"
+	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -156,4 +158,40 @@ func TestCeilingOutlastsAFailoverAndEndsWithALocalEdit(t *testing.T) {
 			})
 		})
 	}
+}
+
+// getStatusAfterTagEdits returns the anonymous status on cluster B once it has the offers of editCount tag edits of an upload,
+// but not its body. Every version is public, and none has the tag that the policy denies.
+func getStatusAfterTagEdits(t *testing.T, editCount int) (status int) {
+	synctest.Test(t, func(t *testing.T) {
+		e := startUndrainedHistory(t, "put-public | put-deferred-public", 0)
+		e.setPolicy("Deny", `"s3:GetObject"`, `{"StringEquals": {"s3:ExistingObjectTag/quarantine": "true"}}`)
+		for range editCount {
+			e.runSteps(parseHistory("tag send"))
+			for _, offer := range e.link.listMessages(topology.ClusterA) {
+				if len(offer.records) < deferredBodySize {
+					e.deliverMessage(offer)
+				}
+			}
+		}
+		if current, _ := e.readAccess(topology.ClusterB); current.body != 1 {
+			t.Fatalf("cluster B shows %v, expected the first upload", current)
+		}
+		status = e.getAnonymousStatus()
+		if e.finishReplication(); e.getAnonymousStatus() != http.StatusOK {
+			t.Errorf("the status after the drain is %d, expected 200", e.getAnonymousStatus())
+		}
+	})
+	return status
+}
+
+func TestCeilingIgnoresADenyStatementThatNoVersionMatches(t *testing.T) {
+	if status := getStatusAfterTagEdits(t, 8); status != http.StatusOK {
+		t.Fatalf("the status after 8 tag edits is %d, expected 200", status)
+	}
+	var refusal error
+	if status := getStatusAfterTagEdits(t, 9); status != http.StatusOK {
+		refusal = fmt.Errorf("the status after 9 tag edits is %d, expected 200", status)
+	}
+	knownbug.ExpectFailure(t, "access7-03", refusal)
 }

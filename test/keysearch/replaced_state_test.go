@@ -1,6 +1,7 @@
 package keysearch
 
 import (
+	"errors"
 	"net/http"
 	"slices"
 	"strconv"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/release"
+	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/tools/s3client"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -127,4 +129,17 @@ func TestSelfCopyKeepsTheRevocationThatItPullsDuringAnUpgrade(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestSelfCopyDoesNotRestateTheGrantsOfAPurgedObject(t *testing.T) {
+	var leak error
+	synctest.Test(t, func(t *testing.T) {
+		c := parseCandidate("put-public | purge put-private failover collect copy-public")
+		if found := startDeployment(t).runHistory(c.setup, c.steps, false).violation; found != nil && found.property == propertyPrivacy {
+			leak = errors.New(found.detail)
+		} else if found != nil {
+			t.Errorf("%q violates %s: %s", c, found.property, found.detail)
+		}
+	})
+	knownbug.ExpectFailure(t, "access7-02", leak)
 }

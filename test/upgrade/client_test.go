@@ -48,8 +48,17 @@ func (c client) withKey(key accessKey) client { return client{c.t, c.endpoint, k
 // sendRequest sends a request for target, which is BUCKET/KEY?QUERY. headers alternates names and values.
 func (c client) sendRequest(method, target, body string, headers ...string) response {
 	c.t.Helper()
-	request, err := http.NewRequestWithContext(c.t.Context(), method, c.endpoint+"/"+target, strings.NewReader(body))
+	received, err := c.tryRequest(method, target, body, headers...)
 	require.NoError(c.t, err)
+	return received
+}
+
+// tryRequest is sendRequest that returns the error of a failed connection.
+func (c client) tryRequest(method, target, body string, headers ...string) (response, error) {
+	request, err := http.NewRequestWithContext(c.t.Context(), method, c.endpoint+"/"+target, strings.NewReader(body))
+	if err != nil {
+		return response{}, err
+	}
 	request.Close = true
 	for index := 0; index < len(headers); index += 2 {
 		request.Header.Set(headers[index], headers[index+1])
@@ -59,11 +68,12 @@ func (c client) sendRequest(method, target, body string, headers ...string) resp
 		request = signer.SignV4(*request, c.key.ID, c.key.Secret, "", "us-east-1")
 	}
 	received, err := http.DefaultTransport.RoundTrip(request)
-	require.NoError(c.t, err)
+	if err != nil {
+		return response{}, err
+	}
 	defer received.Body.Close()
 	content, err := io.ReadAll(received.Body)
-	require.NoError(c.t, err)
-	return response{received.StatusCode, received.Header, string(content)}
+	return response{received.StatusCode, received.Header, string(content)}, err
 }
 
 // requireSuccess is sendRequest for a request that must succeed.

@@ -19,7 +19,7 @@ import (
 	"github.com/epochstore/epochstore/internal/testutil/testcluster"
 )
 
-var releasedBinary = flag.String("released-binary", "", "`path` of the executable of a release, with which its subtest of TestGenerateFixture rewrites its fixture")
+var releasedBinary = flag.String("released-binary", "", "absolute `path` of the executable of a release, for its subtest of TestGenerateFixture or for TestPreviousReleaseUpgradesDuringADrain")
 
 // checkpointInterval is the time between two checkpoints of a node of the release.
 const checkpointInterval = 30 * time.Second

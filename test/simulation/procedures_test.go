@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -259,6 +260,11 @@ func (p *procedureRun) rebuildStandby() {
 		m.isLeaving.Store(true)
 		m.stop(p.drawKeptPercent())
 	}
+	// A witness that stops before the control leader has reported the loss cannot be confirmed without the lost cluster. Nothing else may need a forced failover.
+	var hasWitnessStoppedWithCluster atomic.Bool
+	witness := p.listMachines(topology.Witness)[0].process
+	time.AfterFunc(time.Second, func() { hasWitnessStoppedWithCluster.Store(witness.hasCrashed()) })
+	hasForced := false
 	nodes := p.startSpares(site, placement.ReplicaCount)
 	startOldNodes := func(i *injector) {
 		if configuration, err := i.operator.Refresh(newRecoveryContext(i.t)); err == nil && configuration.IsRetired(lost[0].id) {
@@ -267,7 +273,15 @@ func (p *procedureRun) rebuildStandby() {
 	}
 	p.runInterrupted("rebuild", site, startOldNodes, func(ctx context.Context, o *operator.Operator) error {
 		err := o.Rebuild(ctx, site, nodes, false)
-		if errors.Is(err, control.ErrRetainedCopies) {
+		if errors.Is(err, control.ErrUnavailable) && hasWitnessStoppedWithCluster.Load() && p.hasProblemDetail(formatForceCommand(site)) {
+			hasForced = true
+			p.t.Logf("the witness stopped together with cluster %s, so the rebuild needs a forced failover", site)
+			if err = p.forceFailoverWithout(ctx, o, site, nodes); err == nil {
+				err = o.Rebuild(ctx, site, nodes, false)
+			}
+		}
+		// The epochs that a forced failover skips count as undrained. They have no write, which the history checks.
+		if errors.Is(err, control.ErrRetainedCopies) || (hasForced && errors.Is(err, control.ErrUndrained)) {
 			err = o.Rebuild(ctx, site, nodes, true)
 		}
 		if err == nil {
@@ -276,6 +290,18 @@ func (p *procedureRun) rebuildStandby() {
 		return err
 	})
 	p.discardMachines(lost)
+}
+
+// forceFailoverWithout forces the peer of lost. replacements are in the file, and have never been members.
+func (p *procedureRun) forceFailoverWithout(ctx context.Context, o *operator.Operator, lost topology.Site, replacements []topology.Node) error {
+	unused := p.listSpareIDs()
+	for _, node := range replacements {
+		unused = append(unused, node.ID)
+	}
+	return runAcceptingState(operator.ForkOptions{Unused: unused}, func(options operator.ForkOptions) error {
+		_, err := o.ForceFailover(ctx, lost.GetPeer(), options)
+		return err
+	})
 }
 
 // sendToPrimary repeats request until it succeeds.

@@ -3,6 +3,7 @@ package simulation
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/control/placement"
 	"github.com/epochstore/epochstore/internal/testutil/require"
+	"github.com/epochstore/epochstore/internal/tools/s3client"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -83,6 +85,34 @@ func TestStatusNamesTheVotersToStartAfterTheLossOfAClusterAndTheWitness(t *testi
 				}
 				time.Sleep(pastLease)
 				f.putResource("later", "", "content")
+			})
+		})
+	}
+}
+
+// hasProblemDetail reports whether the status has a problem whose detail contains text.
+func (d *deployment) hasProblemDetail(text string) bool {
+	status, err := d.admin.GetStatus(d.t.Context())
+	return err == nil && slices.ContainsFunc(status.Problems, func(found problem.Problem) bool { return strings.Contains(found.Detail, text) })
+}
+
+func formatForceCommand(lost topology.Site) string {
+	return fmt.Sprintf("epochstore failover --to %s --force --confirm-stopped %s", lost.GetPeer(), lost)
+}
+
+func TestStatusNamesTheForcedFailoverIfTheWitnessStoppedTogetherWithACluster(t *testing.T) {
+	for _, lost := range topology.Clusters {
+		t.Run(lost.String(), func(t *testing.T) {
+			runBucketTest(t, func(f bucketFixture) {
+				f.stopSites(lost, topology.Witness)
+				time.Sleep(pastLease)
+				f.listMachines(topology.Witness)[0].start()
+				time.Sleep(2 * pastLease)
+				if command := formatForceCommand(lost); !f.hasProblemDetail(command) {
+					f.t.Fatalf("the problems are %+v, expected one with %q", require.Value(f.admin.GetStatus(f.t.Context())).Problems, command)
+				}
+				f.forceFailover(lost.GetPeer())
+				f.requireStatus(lost.GetPeer(), s3client.Request{Method: http.MethodPut, Key: "later", Body: []byte("content")}, http.StatusOK, "a PUT")
 			})
 		})
 	}

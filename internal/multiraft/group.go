@@ -223,7 +223,7 @@ func (g *Group) ReadIndex(done func(error)) {
 		done(ErrNotLeader)
 		return
 	}
-	if g.hasReadLease() {
+	if g.HasReadLease() {
 		done(nil)
 		return
 	}

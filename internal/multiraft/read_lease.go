@@ -39,7 +39,8 @@ type receivedHeartbeat struct {
 // getUptime reads the host's monotonic clock.
 func (h *Host) getUptime() time.Duration { return time.Since(h.startTime) }
 
-func (g *Group) hasReadLease() bool {
+// HasReadLease reports whether this replica is the leader, and no other can have been elected yet.
+func (g *Group) HasReadLease() bool {
 	return g.host.getUptime() < time.Duration(g.readLeaseExpiry.Load())
 }
 

@@ -10,7 +10,7 @@ import (
 
 func waitForReadLease(c *testCluster) *Group {
 	group := c.getGroup(node0)
-	c.waitUntil("node0 holds a read lease", group.hasReadLease)
+	c.waitUntil("node0 holds a read lease", group.HasReadLease)
 	return group
 }
 

@@ -54,18 +54,29 @@ func (s *Server) handleReadObject(request Request) error {
 	if _, err := input.UnmarshalMsg(request.Payload); err != nil {
 		return fmt.Errorf("decode object request: %w", err)
 	}
-	buffer := chunkBuffers.GetOrNew()
-	defer chunkBuffers.Put(buffer)
 	if input.SelectsPurge {
 		return replyWithPurge(request, input.Key)
 	}
 	if input.RetainedEpoch != 0 {
+		buffer := chunkBuffers.GetOrNew()
+		defer chunkBuffers.Put(buffer)
 		return replyWithRetained(request, &input, buffer[:])
 	}
 	if isWaiting, err := s.startPullForRead(&request, input.Key); isWaiting || err != nil {
 		return err
 	}
 	settledEpoch := s.findSettledEpoch(&request, input.Key)
+	if settledEpoch != 0 && !request.Group.HasReadLease() {
+		s.replyOnceConfirmed(request, input, settledEpoch)
+		return nil
+	}
+	return s.replyWithRecord(request, &input, settledEpoch)
+}
+
+// replyWithRecord reads the record of input.Key. The shard must have applied every merge on which settledEpoch rests.
+func (s *Server) replyWithRecord(request Request, input *objectRequest, settledEpoch object.Epoch) error {
+	buffer := chunkBuffers.GetOrNew()
+	defer chunkBuffers.Put(buffer)
 	pending, err := request.findPending(input.Key)
 	if err != nil {
 		return err

@@ -20,3 +20,9 @@ func (s *Server) findSettledEpoch(request *Request, key object.Key) object.Epoch
 	}
 	return (*lookup)(request.ID, key)
 }
+
+// replyOnceConfirmed confirms the leadership again before it reads the record. The peer reports what it has shipped to any replica
+// that it takes for the leader, so the evidence of a leader that has stalled since the read began may rest on its successor's merges.
+func (s *Server) replyOnceConfirmed(request Request, input objectRequest, settledEpoch object.Epoch) {
+	submitRead(request, s.readWorkers, func(request Request) error { return s.replyWithRecord(request, &input, settledEpoch) })
+}

@@ -217,6 +217,9 @@ func (g *Gateway) sendWrite(ctx context.Context, bucket Bucket, id topology.Shar
 		return WriteResult{}, ErrNotPrimary
 	}
 	result := WriteResult{Lease: lease, Version: reply.Version, ETag: reply.ETag, Target: reply.Target, ModifiedAt: write.Time + reply.DateOffset}
+	if lacksEvidence && write.mayHaveStaleTarget(reply.Target) {
+		result.Target = nil
+	}
 	if reply.Versions != nil {
 		result.Versions = *reply.Versions
 	}

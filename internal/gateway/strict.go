@@ -71,6 +71,11 @@ func (write *pendingWrite) isStateIndependent() bool {
 	return false
 }
 
+// mayHaveStaleTarget reports whether write is an edit of the current version, and an undrained one may lie above target, which may be nil.
+func (write *pendingWrite) mayHaveStaleTarget(target *object.VersionInfo) bool {
+	return write.Operation == shard.OperationEdit && !write.hasVersionID && target != nil && target.Version.Epoch < write.Epoch
+}
+
 // fetchEvidence reads, and if possible pulls, the state on which write depends. It fails unless that is settled.
 func (g *Gateway) fetchEvidence(ctx context.Context, bucket Bucket, write *pendingWrite, evidence *strictEvidence) error {
 	key := write.GetReadKey()

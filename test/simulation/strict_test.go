@@ -3,6 +3,7 @@ package simulation
 import (
 	"bytes"
 	"crypto/md5"
+	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -13,6 +14,7 @@ import (
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/operator"
+	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/tools/chaos"
 	"github.com/epochstore/epochstore/internal/tools/s3client"
@@ -170,6 +172,49 @@ func TestStrictBucketRemovesNoVersionOfAnUnsettledKey(t *testing.T) {
 		})
 		f.deleteVersion(topology.ClusterB, "photo", latest)
 		f.requireContent(topology.ClusterB, "photo", "unshipped")
+	})
+}
+
+func TestEditInAStrictBucketNamesNoStaleVersion(t *testing.T) {
+	runStrictTest(t, func(f versionFixture) {
+		f.enableVersioning()
+		f.putResource("photo", "", "shipped")
+		f.runFailback(func(topology.Site) { f.putResource("photo", "", "unshipped") }, func(b topology.Site) {
+			sendEdit := func(request s3client.Request) string {
+				return string(f.requireStatus(b, request, http.StatusOK, "the edit").Header.Peek("x-amz-version-id"))
+			}
+			edits := []s3client.Request{
+				makeRequest(http.MethodPut, "photo", "tagging=", emptyTagging), makeRequest(http.MethodPut, "photo", "acl=", "", "x-amz-acl", "private"),
+			}
+			for _, edit := range edits {
+				if id := sendEdit(edit); id != "" {
+					f.t.Errorf("PUT ?%s names version %s beneath an unshipped one, expected no version ID", edit.Query, id)
+				}
+			}
+			latest := f.putWithACL(b, s3client.Request{Key: "photo", Body: []byte("latest")}, "private")
+			for _, edit := range edits {
+				if query := "versionId=" + sendEdit(edit); query != latest {
+					f.t.Errorf("PUT ?%s names %s, expected %s", edit.Query, query, latest)
+				}
+			}
+		})
+	})
+}
+
+func TestEditInAStrictBucketChangesNoNoncurrentVersion(t *testing.T) {
+	runStrictTest(t, func(f versionFixture) {
+		f.enableVersioning()
+		shipped := f.putWithACL(topology.ClusterA, s3client.Request{Key: "photo", Body: []byte("shipped")}, "private")
+		f.runFailback(func(topology.Site) { f.putResource("photo", "", "unshipped") }, func(b topology.Site) {
+			f.putWithACL(b, s3client.Request{Key: "photo", Query: "acl="}, "public-read")
+		})
+		f.otherUser.requireContent(topology.ClusterB, "photo", "unshipped")
+		acl := f.requireStatus(topology.ClusterB, makeRequest(http.MethodGet, "photo", "acl=&"+shipped, ""), http.StatusOK, "a GET of the ACL")
+		var violation error
+		if bytes.Contains(acl.Body, []byte("AllUsers")) {
+			violation = errors.New("the edit also shared a version that was noncurrent before the failover")
+		}
+		knownbug.ExpectFailure(f.t, "strict7-03", violation)
 	})
 }
 

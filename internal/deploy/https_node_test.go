@@ -13,6 +13,8 @@ import (
 	"sync"
 )
 
+const plainHealthCheck = "GET /_epochstore/health/primary "
+
 // nodeTLS holds the certificate of every mock node that serves HTTPS.
 var nodeTLS = sync.OnceValue(func() *tls.Config {
 	server := httptest.NewTLSServer(nil)
@@ -20,7 +22,7 @@ var nodeTLS = sync.OnceValue(func() *tls.Config {
 	return server.TLS
 })
 
-// startHTTPSServer starts a server that, like a node, also answers without TLS. It calls
+// startHTTPSServer starts a server that, like a node, answers only the health check without TLS. It calls
 // beforeConnection once the first byte of a connection has shown which protocol it uses.
 func startHTTPSServer(handler http.Handler, beforeConnection func(usesTLS bool)) *httptest.Server {
 	server := httptest.NewUnstartedServer(handler)
@@ -47,10 +49,10 @@ func (l optionalTLSListener) Accept() (net.Conn, error) {
 		first, err := buffered.reader.Peek(1)
 		usesTLS := err == nil && first[0] == handshakeRecordType
 		l.beforeConnection(usesTLS)
-		if usesTLS {
-			return tls.Server(buffered, nodeTLS())
+		if start, _ := buffered.reader.Peek(len(plainHealthCheck)); string(start) == plainHealthCheck {
+			return buffered
 		}
-		return buffered
+		return tls.Server(buffered, nodeTLS())
 	})}, nil
 }
 

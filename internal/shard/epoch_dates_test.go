@@ -224,7 +224,7 @@ func TestTagEditKeepsTheDateIfAFarDateMergesAfterASecondFailover(t *testing.T) {
 // It returns an error if a later tag edit moves the date.
 func checkDateAfterLateConflict(t *testing.T, write Write, offset int64) (violation error) {
 	k := newTestDatedKey(t, 0, VersioningOff, true)
-	k.putUnderFastClock(offset)
+	fastDate := k.putUnderFastClock(offset)
 	k.now += 1000
 	k.sendWrite(write)()
 	k.failOver()
@@ -232,7 +232,7 @@ func checkDateAfterLateConflict(t *testing.T, write Write, offset int64) (violat
 	k.failOver()
 	k.drainEpochs()
 	if offset <= object.MaxDateLead { // The drain itself moves the date past a near conflict.
-		uploadDate = k.readRecord(k.getPrimary()).GetLastModified()
+		uploadDate = object.GetNextSecond(fastDate)
 	}
 	k.now += millisecondsPerYear
 	k.sendWrite(Write{Operation: OperationEdit, Registers: object.TagsRegister})()

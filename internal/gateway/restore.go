@@ -16,7 +16,10 @@ import (
 
 const versionPageLength = 100
 
-var errNotRetained = errors.New("retains no copy")
+var (
+	errNotRetained = errors.New("retains no copy")
+	errPurged      = errors.New("was purged during the restore")
+)
 
 // ErrKeyExists refuses a Restoration without Overwrite. It crosses the network, with a code from the range of package admin.
 var ErrKeyExists = transport.NewError(523, "exists")
@@ -57,16 +60,24 @@ func (g *Gateway) RestoreObject(ctx context.Context, request Restoration) (Write
 }
 
 // restoreHeldCopy tries each cluster of request.Source, because one may have evicted or lost its copy.
+// An edit that had not shipped when the object was removed is in only one copy, so the metadata of all is merged.
 func (g *Gateway) restoreHeldCopy(ctx context.Context, source, target Bucket, request Restoration) (WriteResult, error) {
 	version := request.Source.Version
+	var copies []*Object
+	var merged object.Record
 	var failures []error
 	for _, cluster := range request.Source.Clusters {
-		var result WriteResult
 		held, err := g.readRetained(ctx, cluster, source.makeKey(request.Key).MakeVersionKey(version.GetID()), request.Epoch, version.Version)
-		if err == nil {
-			result, err = g.writeRestoration(ctx, target, request, held)
+		if err != nil {
+			failures = append(failures, err)
+			continue
 		}
-		if err == nil || errors.Is(err, ErrKeyExists) {
+		copies, merged = append(copies, held), object.Merge(merged, held.Record)
+	}
+	for _, held := range copies {
+		held.Record.Headers, held.Record.Tags = merged.Headers, merged.Tags
+		result, err := g.writeRestoration(ctx, target, request, held)
+		if err == nil || errors.Is(err, ErrKeyExists) || errors.Is(err, errPurged) {
 			return result, err
 		}
 		failures = append(failures, err)
@@ -76,8 +87,16 @@ func (g *Gateway) restoreHeldCopy(ctx context.Context, source, target Bucket, re
 
 func (g *Gateway) writeRestoration(ctx context.Context, bucket Bucket, request Restoration, retained *Object) (result WriteResult, err error) {
 	record := &retained.Record
-	metadata := Metadata{Owner: record.Content.Owner, Headers: record.Headers.Values, Tags: record.Tags.Values, AlternativeTags: record.Tags.Alternatives}
-	if condition := (Condition{IfAbsent: !request.Overwrite}); record.Content.Upload != nil {
+	tags, condition := record.Tags, Condition{IfAbsent: !request.Overwrite}
+	if request.Source != nil {
+		// A removal erases the later edits of tags, as it does those of grants. With an empty alternative, no tag satisfies an Allow.
+		tags.AddAlternatives(object.Tags{})
+		if request.NewBucket == "" && request.NewKey == request.Key {
+			condition.ifNotPurgedAfter = new(record.Content.GetOrigin())
+		}
+	}
+	metadata := Metadata{Owner: record.Content.Owner, Headers: record.Headers.Values, Tags: tags.Values, AlternativeTags: tags.Alternatives}
+	if record.Content.Upload != nil {
 		result, err = g.restoreParts(ctx, bucket, request.NewKey, retained, metadata, condition)
 	} else {
 		err = retained.copyRange(ctx, 0, record.Content.Size, record.Content.Checksum, func(body Body) (err error) {
@@ -85,8 +104,11 @@ func (g *Gateway) writeRestoration(ctx context.Context, bucket Bucket, request R
 			return err
 		})
 	}
-	if errors.Is(err, ErrPreconditionFailed) {
+	switch {
+	case errors.Is(err, ErrPreconditionFailed):
 		err = fmt.Errorf("key %q %w; choose another key or pass --overwrite", request.NewKey, ErrKeyExists)
+	case errors.Is(err, ErrNoSuchKey) && condition.ifNotPurgedAfter != nil:
+		err = fmt.Errorf("key %q %w", request.NewKey, errPurged)
 	}
 	return result, err
 }

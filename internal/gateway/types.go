@@ -71,6 +71,8 @@ type Condition struct {
 	// object is unchanged.
 	Observed *object.Record
 	Restated *RestatedState // Set if the write may repeat what its client has read of the key.
+
+	ifNotPurgedAfter *object.Version // As in shard.Condition. It fails with ErrNoSuchKey.
 }
 
 // Edit replaces the metadata registers named in Registers.

@@ -119,7 +119,7 @@ func (g *Gateway) newWrite(operation shard.Operation, bucket Bucket, name string
 	if condition == (Condition{}) {
 		return write
 	}
-	write.Condition = &shard.Condition{IfAbsent: condition.IfAbsent, IfPresent: condition.IfMatch == "*"}
+	write.Condition = &shard.Condition{IfAbsent: condition.IfAbsent, IfPresent: condition.IfMatch == "*", IfNotPurgedAfter: condition.ifNotPurgedAfter}
 	if !write.Condition.IfPresent {
 		write.Condition.IfETag = condition.IfMatch
 	}

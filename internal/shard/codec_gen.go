@@ -1393,8 +1393,8 @@ func (z *CommitPack) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Condition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendBool(o, z.IfAbsent)
 	o = msgp.AppendBool(o, z.IfPresent)
 	o = msgp.AppendString(o, z.IfETag)
@@ -1423,6 +1423,15 @@ func (z *Condition) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.IfNewer.Through.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "IfNewer", "Through")
+			return
+		}
+	}
+	if z.IfNotPurgedAfter == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.IfNotPurgedAfter.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "IfNotPurgedAfter")
 			return
 		}
 	}
@@ -1550,6 +1559,25 @@ func (z *Condition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.IfNotPurgedAfter = nil
+		} else {
+			if z.IfNotPurgedAfter == nil {
+				z.IfNotPurgedAfter = new(object.Version)
+			}
+			bts, err = z.IfNotPurgedAfter.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IfNotPurgedAfter")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1575,6 +1603,11 @@ func (z *Condition) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + msgp.IntSize + z.IfNewer.Through.Msgsize()
+	}
+	if z.IfNotPurgedAfter == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.IfNotPurgedAfter.Msgsize()
 	}
 	return
 }

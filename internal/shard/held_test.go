@@ -185,3 +185,30 @@ func TestContentThatARepairBroughtBackIsHeldOnce(t *testing.T) {
 	link.b.requireHeld("photo")
 	link.b.requireHeldUsage(BucketUsage{Objects: 1, Bytes: int64(len("photo"))})
 }
+
+func TestContentIsNotWrittenBackAfterItsPurge(t *testing.T) {
+	link := newTestLink(t)
+	key := makeNamedKey("photo/held")
+	origin := link.a.put(key, "photo").Version
+	link.a.shipKey(key)
+	writeBack := func(origin object.Version) WriteStatus {
+		return link.a.write(&Write{Operation: OperationPut, Key: key, Record: makeInlineRecord("photo"), Condition: &Condition{IfNotPurgedAfter: &origin}}, []byte("photo")).Status
+	}
+	link.a.purgePrefix("photo/")
+	if status := writeBack(origin); status != StatusNoSuchKey {
+		t.Errorf("beneath the prefix tombstone the status is %v, expected StatusNoSuchKey", status)
+	}
+	link.a.shipKey(makeNamedKey("photo/").MakePrefixKey())
+	link.a.sweepPrefixes()
+	link.b.sweepPrefixes()
+	link.finishMaintenance()
+	if purge := require.Value(link.a.FindPurgeVersion(key)); purge != (object.Version{}) {
+		t.Fatalf("the prefix tombstone %v remains, expected its collection", purge)
+	}
+	if status := writeBack(origin); status != StatusNoSuchKey {
+		t.Errorf("after the collection the status is %v, expected StatusNoSuchKey", status)
+	}
+	if status := writeBack(link.a.put(key, "later").Version); status != StatusApplied {
+		t.Errorf("for content from after the purge the status is %v, expected StatusApplied", status)
+	}
+}

@@ -75,6 +75,20 @@ func mayBePurged(reader rowReader, key object.Key, since object.Version) (bool, 
 	return purge.After(since) || evicted.After(since), err
 }
 
+// evaluatePurges returns StatusApplied if IfNotPurgedAfter holds for key. c may be nil.
+// A long upload can outlast the prefix tombstone, so the history counts too.
+func (c *Condition) evaluatePurges(source view, key object.Key) (WriteStatus, error) {
+	if c == nil || c.IfNotPurgedAfter == nil {
+		return StatusApplied, nil
+	}
+	stored, storedError := source.findPrefixVersion(key)
+	collected, _, historyError := findCollectedPurge(source.rows, key.GetObjectKey())
+	if object.MaxVersion(stored, collected).After(*c.IfNotPurgedAfter) {
+		return StatusNoSuchKey, errors.Join(storedError, historyError)
+	}
+	return StatusApplied, errors.Join(storedError, historyError)
+}
+
 // PurgedQuery asks the peer of a restored shard which of its retained rows were purged. The answer is a DeleteRetained.
 type PurgedQuery struct {
 	RowKeys [][]byte

@@ -78,6 +78,9 @@ func (w *Write) changeUpload(tx *transaction, result *WriteResult) (status Write
 
 // changeRecord runs a put, delete or edit.
 func (w *Write) changeRecord(tx *transaction, result *WriteResult) (WriteStatus, error) {
+	if status, err := w.Condition.evaluatePurges(tx.getView(), w.Key); err != nil || status != StatusApplied {
+		return status, err
+	}
 	if status, err := w.evaluatePending(tx); err != nil || status != StatusApplied {
 		return status, err
 	}

@@ -105,6 +105,9 @@ type Condition struct {
 	IfNoncurrent, IfOnlyVersion bool
 	// IfNewer, unless nil, narrows IfNoncurrent. It needs release.VersionKeyUnits.
 	IfNewer *NewerVersions
+	// IfNotPurgedAfter, unless nil, fails with StatusNoSuchKey if a purge with a higher version
+	// covers the key. It is the origin of content that is written back. It needs release.VersionSettledKeys.
+	IfNotPurgedAfter *object.Version
 }
 
 // WriteStatus says whether a Write took effect, and if not, why.

@@ -23,6 +23,7 @@ const (
 	methodReadHeldUsage transport.Method = 523 + iota
 	methodListHeld
 	methodFindUndoSources
+	methodPauseEviction
 )
 
 // heldUsageConcurrency is the number of shards that a report asks at a time.
@@ -36,6 +37,10 @@ func (s *Server) handleHeldCopies() {
 		return led.ListHeld(request.Epochs.First, request.Epochs.Last, request.Prefix, request.From)
 	})
 	handleShard(s, methodFindUndoSources, findUndoSources)
+	handleShard(s, methodPauseEviction, func(_ context.Context, led ledShard, _ struct{}) (struct{}, error) {
+		led.PauseEviction()
+		return struct{}{}, nil
+	})
 }
 
 // HeldReport describes the copies that both clusters hold of what was removed after the failover that ended an epoch.

@@ -11,16 +11,20 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/epochstore/epochstore/internal/base/wait"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
 const (
 	undoPageLength     = 256 // Objects in one methodFindUndoSources.
 	undoWritesPerShard = 4
+
+	pauseRenewalInterval = shard.EvictionPause / 12
 )
 
 // UndoRequest selects the removals that UndoRemovals undoes.
@@ -92,6 +96,12 @@ func (c *Client) UndoRemovals(ctx context.Context, request UndoRequest, visit fu
 	if err != nil {
 		return UndoSummary{}, err
 	}
+	if !request.IsDryRun {
+		if err := search.pauseEviction(ctx); err != nil {
+			return UndoSummary{}, fmt.Errorf("pause the eviction of held copies: %w", err)
+		}
+		defer search.startPauseRenewal(ctx)()
+	}
 	run := &undoRun{heldSearch: search, request: request, visit: visit, summary: UndoSummary{EvictedCount: search.countEvictions()}}
 	shards, ctx := errgroup.WithContext(ctx)
 	shards.SetLimit(drainListConcurrency)
@@ -100,6 +110,36 @@ func (c *Client) UndoRemovals(ctx context.Context, request UndoRequest, visit fu
 	}
 	err = shards.Wait()
 	return run.summary, err
+}
+
+// pauseEviction reaches every shard, because the space that the objects of one take can make any other evict.
+func (s *heldSearch) pauseEviction(ctx context.Context) error {
+	var calls errgroup.Group
+	calls.SetLimit(heldUsageConcurrency)
+	for _, cluster := range s.clusters {
+		for id := range topology.ShardID(s.taken.deployment.ShardCount) {
+			calls.Go(func() error {
+				_, err := callShard[struct{}](ctx, s.client, shardAddress{cluster, id}, methodPauseEviction, struct{}{})
+				return err
+			})
+		}
+	}
+	return calls.Wait()
+}
+
+// startPauseRenewal repeats pauseEviction until stop is called.
+func (s *heldSearch) startPauseRenewal(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var renewal sync.WaitGroup
+	renewal.Go(func() {
+		for wait.Sleep(ctx, pauseRenewalInterval) == nil {
+			_ = s.pauseEviction(ctx) // A shard without a leader evicts nothing, and the next renewal reaches its new one.
+		}
+	})
+	return func() {
+		cancel()
+		renewal.Wait()
+	}
 }
 
 func (s *heldSearch) countEvictions() (count int64) {

@@ -23,7 +23,7 @@ func (w *worker) expireHeld(ctx context.Context) error {
 	for _, hold := range w.Shard.ListHolds() {
 		hasExpired, err := w.hasHoldExpired(ctx, hold)
 		if err == nil && hasExpired {
-			err = w.releaseHeld(ctx, shard.ReleaseHeld{Epoch: hold.Epoch, Below: hold.NextSequence})
+			_, err = w.releaseHeld(ctx, shard.ReleaseHeld{Epoch: hold.Epoch, Below: hold.NextSequence})
 		}
 		if err != nil {
 			return err
@@ -46,8 +46,8 @@ func (w *worker) hasHoldExpired(ctx context.Context, hold shard.Hold) (bool, err
 	return err == nil && configuration.HasHoldExpired(hold.Epoch, now.Earliest), err
 }
 
-// releaseHeld deletes the held copies that template selects.
-func (w *worker) releaseHeld(ctx context.Context, template shard.ReleaseHeld) error {
+// releaseHeld deletes the held copies that template selects, and returns their number.
+func (w *worker) releaseHeld(ctx context.Context, template shard.ReleaseHeld) (copyCount int, _ error) {
 	var from []byte
 	for {
 		var command *shard.ReleaseHeld
@@ -56,19 +56,22 @@ func (w *worker) releaseHeld(ctx context.Context, template shard.ReleaseHeld) er
 			return err
 		})
 		if err == nil && (command.IsLast || len(command.RowKeys) > 0) {
+			copyCount += len(command.RowKeys)
 			err = w.Commit(ctx, command)
 		}
 		if err != nil || command.IsLast {
-			return err
+			return copyCount, err
 		}
 	}
 }
 
 // heldEvictor deletes held copies, oldest first, while the disks are nearly full. It never deletes a superseded change.
+// An undo stores each body a second time, so it can cause the shortage. So that it does not evict its own sources,
+// it pauses the eviction, and the copies that it has made redundant are released instead.
 type heldEvictor struct {
 	*worker
-	share     float64   // Of the latest step; zero unless space has been low since.
-	evictedAt time.Time // Of that step, on the monotonic clock.
+	share     float64   // Of the latest eviction; zero unless space has been low since.
+	steppedAt time.Time // Of the latest step, on the monotonic clock.
 }
 
 func (e *heldEvictor) evictIfSpaceIsLow(ctx context.Context) error {
@@ -83,18 +86,43 @@ func (e *heldEvictor) evictIfSpaceIsLow(ctx context.Context) error {
 		e.share = 0
 		return nil
 	}
-	if time.Since(e.evictedAt) < delay {
+	if time.Since(e.steppedAt) < delay {
 		return nil
 	}
+	ctx = scheduler.WithClass(ctx, scheduler.ClassIngest)
+	err := e.releaseRedundantCopies(ctx, holds)
+	if err == nil && !e.Shard.IsEvictionPaused() {
+		err = e.evictOldestCopies(ctx, holds)
+	}
+	if err == nil {
+		e.steppedAt = time.Now()
+	}
+	return err
+}
+
+func (e *heldEvictor) releaseRedundantCopies(ctx context.Context, holds []shard.Hold) error {
+	for _, hold := range holds {
+		copyCount, err := e.releaseHeld(ctx, shard.ReleaseHeld{Epoch: hold.Epoch, Below: hold.NextSequence, IsRedundant: true})
+		if copyCount > 0 {
+			e.Shard.PauseEviction()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (e *heldEvictor) evictOldestCopies(ctx context.Context, holds []shard.Hold) error {
 	share := min(max(2*e.share, firstEvictionShare), 1)
 	for _, template := range planEviction(holds, share) {
 		template.EvictedAt = e.options.Now().UnixMilli()
-		if err := e.releaseHeld(scheduler.WithClass(ctx, scheduler.ClassIngest), template); err != nil {
+		if _, err := e.releaseHeld(ctx, template); err != nil {
 			return err
 		}
 		e.Logger.Warn("evicted held copies because the disks are nearly full", "epoch", template.Epoch, "share", share)
 	}
-	e.share, e.evictedAt = share, time.Now()
+	e.share = share
 	return nil
 }
 

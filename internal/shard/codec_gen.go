@@ -5241,8 +5241,8 @@ func (z *PurgedQuery) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReleaseHeld) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint32(o, uint32(z.Epoch))
 	o = msgp.AppendUint64(o, z.Below)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.RowKeys)))
@@ -5251,6 +5251,7 @@ func (z *ReleaseHeld) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.IsLast)
 	o = msgp.AppendInt64(o, z.EvictedAt)
+	o = msgp.AppendBool(o, z.IsRedundant)
 	return
 }
 
@@ -5340,6 +5341,14 @@ func (z *ReleaseHeld) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsRedundant, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsRedundant")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5358,7 +5367,7 @@ func (z *ReleaseHeld) Msgsize() (s int) {
 	for za0001 := range z.RowKeys {
 		s += msgp.BytesPrefixSize + len(z.RowKeys[za0001])
 	}
-	s += msgp.BoolSize + msgp.Int64Size
+	s += msgp.BoolSize + msgp.Int64Size + msgp.BoolSize
 	return
 }
 

@@ -3,6 +3,7 @@ package shard
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/release"
@@ -19,6 +20,9 @@ type ReleaseHeld struct {
 	IsLast  bool // No other row has such a copy.
 	// EvictedAt is zero if the copies have expired. Otherwise they make room for live bodies, and it is the time in Unix milliseconds.
 	EvictedAt int64
+	// IsRedundant narrows the release to the copies whose bytes are their object's current content again, as after an undo.
+	// They have neither expired nor count as evicted.
+	IsRedundant bool
 }
 
 // GetClusterVersion implements release.VersionedCommand.
@@ -46,6 +50,9 @@ func (c *ReleaseHeld) apply(tx *transaction) (any, error) {
 			return nil, err
 		}
 	}
+	if c.IsRedundant {
+		return nil, nil
+	}
 	if c.IsLast && c.EvictedAt != 0 {
 		hold.EvictedBelow = max(hold.EvictedBelow, c.Below)
 	}
@@ -63,20 +70,45 @@ func (c *ReleaseHeld) apply(tx *transaction) (any, error) {
 // PlanHeldRelease returns template with the next rows, and where to continue. from is nil at first. template.Below
 // must not exceed the NextSequence of a Hold that was listed before, or the scan could miss a copy.
 func (s *Shard) PlanHeldRelease(template ReleaseHeld, from []byte) (command *ReleaseHeld, next []byte, err error) {
-	next, err = s.scanRetainedRows([]byte{prefixRetained}, from, func(rowKey []byte, row *retainedContent) error {
-		if template.selectsCopy(row.Held) {
+	source, closeSnapshot, err := s.openSnapshot()
+	if err != nil {
+		return nil, nil, err
+	}
+	defer closeSnapshot()
+	next, err = s.scanRetainedRows([]byte{prefixRetained}, from, func(rowKey []byte, row *retainedContent) (err error) {
+		isSelected := template.selectsCopy(row.Held)
+		if isSelected && template.IsRedundant {
+			isSelected, err = s.hasSameCurrentBytes(source, decodeRetainedKey(rowKey), &row.Held.Record)
+		}
+		if isSelected {
 			template.RowKeys = append(template.RowKeys, bytes.Clone(rowKey))
 		}
-		return nil
+		return err
 	})
 	template.IsLast = next == nil
 	return &template, next, err
 }
 
+// hasSameCurrentBytes reports whether held has content, and the current version of key has the same size and ETag.
+func (s *Shard) hasSameCurrentBytes(source cursorSource, key object.Key, held *object.Record) (bool, error) {
+	var current recordRow
+	if err := s.loadCurrentVersion(source, &current, key); err != nil || !held.HasContent() || !current.Record.HasContent() {
+		return false, err
+	}
+	return current.Record.Content.Size == held.Content.Size && current.Record.Content.GetETag() == held.Content.GetETag(), nil
+}
+
+// EvictionPause is how long PauseEviction lasts. It exceeds the time in which the space of a released copy becomes free.
+const EvictionPause = 2 * time.Minute
+
+// PauseEviction keeps this replica from evicting held copies, except redundant ones, for EvictionPause.
+func (s *Shard) PauseEviction() { s.evictionPausedAt.Store(new(time.Now())) }
+
+// IsEvictionPaused reports whether PauseEviction was called within EvictionPause.
+func (s *Shard) IsEvictionPaused() bool {
+	pausedAt := s.evictionPausedAt.Load()
+	return pausedAt != nil && time.Since(*pausedAt) < EvictionPause
+}
+
 // ListHolds returns the shard's holds in the order of their epochs. The caller must not modify the result.
 func (s *Shard) ListHolds() []Hold { return s.published.Load().Holds }
-
-// HasEvictedHeldCopies reports whether one of the shard's holds has lost copies for lack of space.
-func (s *Shard) HasEvictedHeldCopies() bool {
-	return slices.ContainsFunc(s.ListHolds(), func(hold Hold) bool { return hold.EvictedCount > 0 })
-}

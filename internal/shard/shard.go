@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/object"
@@ -42,6 +43,8 @@ type Shard struct {
 	emptyRanges    emptyRanges
 	watches        contentWatches
 	backlogSummary atomic.Pointer[object.BacklogSummary] // Not replicated.
+	// evictionPausedAt is the time of the last PauseEviction. It is not replicated.
+	evictionPausedAt atomic.Pointer[time.Time]
 
 	readMutex   sync.Mutex
 	readAnchors map[object.BlobID]struct{} // Read since the last ListUnreferencedBlobs.

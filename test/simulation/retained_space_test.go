@@ -80,7 +80,7 @@ func TestDisksFullOfSupersededCopiesLoseNothingAndNameTheRemedy(t *testing.T) {
 		}
 		require.Value(f.operator.Failover(f.t.Context(), topology.ClusterB))
 		f.sendRequest(topology.ClusterB, s3client.Request{Method: http.MethodDelete, Key: "video"})
-		f.putObject("replacement", object.ChunkSize+1)
+		replacement := f.putObject("replacement", object.ChunkSize+1)
 		heal()
 		time.Sleep(2 * time.Minute)
 		f.waitForRemedy(problem.CopiesFillDisks, "settings --retention")
@@ -91,6 +91,10 @@ func TestDisksFullOfSupersededCopiesLoseNothingAndNameTheRemedy(t *testing.T) {
 
 		require.Value(f.operator.Submit(f.t.Context(), control.ChangeSettings{Retention: new(time.Second)}))
 		require.NoError(f.t, f.waitForStatus(checkPrimaryHasShipped))
+		f.cutRoutes(isBetweenClusters) // Cluster a must answer from its own disks.
+		if !bytes.Equal(f.sendRequest(topology.ClusterA, s3client.Request{Method: http.MethodGet, Key: "replacement"}), replacement.body) {
+			f.t.Error("cluster a has another body than the replacement's")
+		}
 	})
 }
 
@@ -131,5 +135,33 @@ func TestLowSpaceEvictsHeldCopiesStepByStep(t *testing.T) {
 			f.t.Errorf("cluster a holds %d copies and cluster b %d, expected 7 and 8", a, b)
 		}
 		f.requireUndo(firstEpochUndo, keys...) // Cluster b supplies the evicted one.
+	})
+}
+
+// An undo stores each body again. Here that leaves cluster a without room until the first fragments are deleted.
+func TestUndoThatFillsTheDisksEvictsNoneOfItsSources(t *testing.T) {
+	runErasureTest(t, func(f *erasureFixture) {
+		f.putObject("restored", object.ChunkSize+1)
+		require.NoError(f.t, f.waitForStatus(chaos.CheckDrained))
+		for _, m := range f.listMachines(topology.ClusterA) {
+			m.fillDiskWhileFragmentsExist()
+		}
+		f.setPackDiskSpace(diskBytes / 2)
+		f.putObject("remaining", object.ChunkSize+1)
+		require.NoError(f.t, f.waitForStatus(chaos.CheckDrained))
+		require.Value(f.operator.Failover(f.t.Context(), topology.ClusterB))
+		for _, key := range []string{"remaining", "restored"} {
+			f.sendRequest(topology.ClusterB, s3client.Request{Method: http.MethodDelete, Key: key})
+		}
+		require.NoError(f.t, f.waitForStatus(chaos.CheckDrained))
+		f.requireUndo(admin.UndoRequest{Epoch: 1, Bucket: "simulation", Prefix: "restored"}, "restored")
+		require.NoError(f.t, f.waitUntilReplicated())
+		f.setPackDiskSpace(reserveBytes / 4)
+		time.Sleep(5 * time.Minute)
+		report := require.Value(f.admin.GetDrainReport(f.t.Context(), 1, 0))
+		if heldCount, evictedCount := f.countHeldCopies(topology.ClusterA), report.Held.EvictedCopies[topology.ClusterA]; heldCount != 1 || evictedCount != 0 {
+			f.t.Errorf("cluster a holds %d copies and has evicted %d, expected 1 and 0", heldCount, evictedCount)
+		}
+		f.requireUndo(firstEpochUndo, "remaining")
 	})
 }

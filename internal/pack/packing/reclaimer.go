@@ -49,9 +49,9 @@ func (s reserveStore) Write(ctx context.Context, id pack.ID, data []byte, _ pack
 	return s.packs.WriteIntoReserve(ctx, id, data)
 }
 
-// isFull includes nearly full disks once they have cost held copies, whose space must be freed before the next eviction.
+// isFull includes nearly full disks while they can cost held copies, so that dead space is freed before the next eviction.
 func (r *reclaimer) isFull() bool {
-	return r.options.Log.IsFull() || r.options.Packs.IsFull() || (r.Shard.HasEvictedHeldCopies() && r.options.Packs.IsNearlyFull())
+	return r.options.Log.IsFull() || r.options.Packs.IsFull() || (len(r.Shard.ListHolds()) > 0 && r.options.Packs.IsNearlyFull())
 }
 
 func (r *reclaimer) reclaimIfDue(ctx context.Context) error {

@@ -3,7 +3,7 @@
 - Class: LOSS
 - State: fixed
 - Found by: an independent test
-- Test: `TestUndoThatFillsTheDisksEvictsNoneOfItsSources` (test/simulation)
+- Test: `TestUndoThatFillsTheDisksEvictsNoneOfItsSources`, `TestUndoPausesTheEvictionForALimitedTime` (test/simulation)
 - Cost: on full disks, uploads wait up to two minutes longer for an eviction after an undo. Each step of a shortage scans the held copies once more
 
 Pack disks of 400 MiB were 66% full with the held copies of 132 deleted objects, and `status` had no problem. `drain undo` restored 114 and filled the disks.

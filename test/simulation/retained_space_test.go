@@ -15,6 +15,7 @@ import (
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/tools/chaos"
 	"github.com/epochstore/epochstore/internal/tools/s3client"
@@ -163,5 +164,23 @@ func TestUndoThatFillsTheDisksEvictsNoneOfItsSources(t *testing.T) {
 			f.t.Errorf("cluster a holds %d copies and has evicted %d, expected 1 and 0", heldCount, evictedCount)
 		}
 		f.requireUndo(firstEpochUndo, "remaining")
+	})
+}
+
+// The shard has no redundant copy, like one that a running undo has yet to reach.
+func TestUndoPausesTheEvictionForALimitedTime(t *testing.T) {
+	runErasureTest(t, func(f *erasureFixture) {
+		f.putObject("held", 1<<10)
+		require.NoError(f.t, f.waitForStatus(chaos.CheckDrained))
+		require.Value(f.operator.Failover(f.t.Context(), topology.ClusterB))
+		f.sendRequest(topology.ClusterB, s3client.Request{Method: http.MethodDelete, Key: "held"})
+		require.NoError(f.t, f.waitForStatus(chaos.CheckDrained))
+		f.requireUndo(admin.UndoRequest{Epoch: 1, Bucket: "simulation", Prefix: "other"})
+		f.setPackDiskSpace(reserveBytes / 4)
+		time.Sleep(shard.EvictionPause - 10*time.Second)
+		if count := f.countHeldCopies(topology.ClusterA); count != 1 {
+			f.t.Errorf("cluster a holds %d copies during the pause, expected 1", count)
+		}
+		f.waitForRemedy(problem.HeldCopiesEvicted, "drain undo")
 	})
 }

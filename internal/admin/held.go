@@ -38,7 +38,7 @@ func (s *Server) handleHeldCopies() {
 	})
 	handleShard(s, methodFindUndoSources, findUndoSources)
 	handleShard(s, methodPauseEviction, func(_ context.Context, led ledShard, _ struct{}) (struct{}, error) {
-		led.PauseEviction()
+		led.PauseEviction(time.Now())
 		return struct{}{}, nil
 	})
 }

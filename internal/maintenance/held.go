@@ -91,7 +91,7 @@ func (e *heldEvictor) evictIfSpaceIsLow(ctx context.Context) error {
 	}
 	ctx = scheduler.WithClass(ctx, scheduler.ClassIngest)
 	err := e.releaseRedundantCopies(ctx, holds)
-	if err == nil && !e.Shard.IsEvictionPaused() {
+	if err == nil && !e.Shard.IsEvictionPaused(time.Now()) {
 		err = e.evictOldestCopies(ctx, holds)
 	}
 	if err == nil {
@@ -104,7 +104,7 @@ func (e *heldEvictor) releaseRedundantCopies(ctx context.Context, holds []shard.
 	for _, hold := range holds {
 		copyCount, err := e.releaseHeld(ctx, shard.ReleaseHeld{Epoch: hold.Epoch, Below: hold.NextSequence, IsRedundant: true})
 		if copyCount > 0 {
-			e.Shard.PauseEviction()
+			e.Shard.PauseEviction(time.Now())
 		}
 		if err != nil {
 			return err

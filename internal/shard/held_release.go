@@ -102,12 +102,12 @@ func (s *Shard) hasSameCurrentBytes(source cursorSource, key object.Key, held *o
 const EvictionPause = 2 * time.Minute
 
 // PauseEviction keeps this replica from evicting held copies, except redundant ones, for EvictionPause.
-func (s *Shard) PauseEviction() { s.evictionPausedAt.Store(new(time.Now())) }
+func (s *Shard) PauseEviction(now time.Time) { s.evictionPausedAt.Store(&now) }
 
-// IsEvictionPaused reports whether PauseEviction was called within EvictionPause.
-func (s *Shard) IsEvictionPaused() bool {
+// IsEvictionPaused reports whether PauseEviction was called within EvictionPause before now.
+func (s *Shard) IsEvictionPaused(now time.Time) bool {
 	pausedAt := s.evictionPausedAt.Load()
-	return pausedAt != nil && time.Since(*pausedAt) < EvictionPause
+	return pausedAt != nil && now.Sub(*pausedAt) < EvictionPause
 }
 
 // ListHolds returns the shard's holds in the order of their epochs. The caller must not modify the result.

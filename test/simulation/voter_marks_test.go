@@ -17,7 +17,7 @@ import (
 
 func TestRollbackDirectlyAfterTheFailureOfAPeerLosesNoWrite(t *testing.T) {
 	for _, scenario := range []struct {
-		laggingIndex     int  // Node 0 leads the control group, and node 2 has no vote.
+		laggingIndex     int  // Node 0 leads the control group, and node 2 follows.
 		restartsAllNodes bool // Only the control group's log then has the exclusion.
 	}{{0, false}, {2, false}, {2, true}} {
 		t.Run(fmt.Sprint(scenario), func(t *testing.T) {

@@ -3,6 +3,7 @@ package simulation
 import (
 	"errors"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -14,7 +15,7 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-// listVoterMajority returns three control voters, no two of which share a shard.
+// listVoterMajority returns three control voters with five of the nine votes, no two of which share a shard.
 func (d *deployment) listVoterMajority() []*machine {
 	return []*machine{d.listMachines(topology.ClusterA)[0], d.listMachines(topology.ClusterB)[0], d.listMachines(topology.Witness)[0]}
 }
@@ -64,20 +65,33 @@ func TestControlRecoveryNeedsEverySilentNodeConfirmedAsStopped(t *testing.T) {
 	})
 }
 
+// These are the initial voters. The two that the group has added since keep their disks.
 func TestFiveWipedVotersDoNotStartANewDeployment(t *testing.T) {
 	runBucketTest(t, func(f bucketFixture) {
 		wipeMachines(append(f.listVoterMajority(), f.listMachines(topology.ClusterA)[1], f.listMachines(topology.ClusterB)[1]))
-		f.startStoppedMachines()
-		time.Sleep(pastLease)
-		if configuration, err := operator.New(f.operatorTransport, f.config.GetNodes()).Refresh(f.t.Context()); err == nil {
-			f.t.Fatalf("the wiped voters serve revision %d, expected no leader", configuration.Revision)
-		}
-		f.waitForProblem(problem.ControlUnavailable, true)
-		require.NoError(f.t, f.recoverControlGroup())
-		if require.Value(f.operator.DownloadCatalog(f.t.Context())).GetBucket("simulation") == nil {
-			f.t.Error("the recovered catalog has no bucket")
-		}
+		f.requireNoNewDeployment()
 	})
+}
+
+func TestAllWipedVotersDoNotStartANewDeployment(t *testing.T) {
+	runWithIdleVoters(t, 1, func(f bucketFixture) {
+		wipeMachines(slices.Concat(f.listVoters(topology.ClusterA), f.listVoters(topology.ClusterB), f.listVoters(topology.Witness)))
+		f.requireNoNewDeployment()
+	})
+}
+
+// requireNoNewDeployment starts the wiped voters, and checks that they elect no leader until a recovery, which keeps the catalog.
+func (f bucketFixture) requireNoNewDeployment() {
+	f.startStoppedMachines()
+	time.Sleep(pastLease)
+	if configuration, err := operator.New(f.operatorTransport, f.config.GetNodes()).Refresh(f.t.Context()); err == nil {
+		f.t.Fatalf("the wiped voters serve revision %d, expected no leader", configuration.Revision)
+	}
+	f.waitForProblem(problem.ControlUnavailable, true)
+	require.NoError(f.t, f.recoverControlGroup())
+	if require.Value(f.operator.DownloadCatalog(f.t.Context())).GetBucket("simulation") == nil {
+		f.t.Error("the recovered catalog has no bucket")
+	}
 }
 
 // The stopped primary may have started a group of the same generation.

@@ -13,5 +13,6 @@ Within a second, a accepted writes in the old epoch, where an earlier upload on 
 
 **Fix.** An answer counts for a cluster only if the node has a replica of a shard that is neither empty nor restored. The node's configuration cannot decide that, because an empty node
 stores the old group's within a second. The answers of all nodes of a cluster count too, so a standby that has lost every disk does not block the primary.
+The replicas cannot decide it either, so the disk token now does: [restore7-03](bug-restore7-03.md).
 
 **Rejected: a majority of each cluster.** It would also exclude a node that missed the command, but the primary would then wait for 21 of 40 standby nodes after a power loss.

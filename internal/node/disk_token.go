@@ -43,12 +43,10 @@ func (n *Node) getDiskToken() diskToken {
 	return diskToken{fileSystem: n.options.FS, path: n.options.FS.PathJoin(n.directory, tokenFile), getFileID: n.options.GetFileID}
 }
 
-// verify returns nil if the token matches, or if there is none, as in a new directory or one of an earlier release.
+// verify returns nil if the token matches, and fs.ErrNotExist in a new directory or one of an earlier release.
 func (t diskToken) verify() error {
 	var stored FileID
-	if err := atomicfile.ReadJSON(t.fileSystem, t.path, &stored); errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
+	if err := atomicfile.ReadJSON(t.fileSystem, t.path, &stored); err != nil {
 		return err
 	}
 	actual, err := t.getFileID(t.path)
@@ -72,26 +70,49 @@ func (t diskToken) replace() error {
 	})
 }
 
-// detectRestoredDisk reports whether the replicas may be a copy. The result holds at every start until startTokenReplacement has run.
-func (n *Node) detectRestoredDisk() (bool, error) {
+// diskOrigin is what the token shows about the data directory.
+type diskOrigin int
+
+const (
+	diskOriginal diskOrigin = iota
+	diskWithoutToken
+	diskRestored
+)
+
+// detectDiskOrigin sets n.diskOrigin. The result holds at every start until startTokenReplacement has replaced the token.
+func (n *Node) detectDiskOrigin() error {
 	token := n.getDiskToken()
 	if n.options.IsDiskRestored {
 		n.options.Logger.Warn("starting on a restored disk; its replicas wait for their peers", "reason", "--restored")
-		return true, token.invalidate()
+		n.diskOrigin = diskRestored
+		return token.invalidate()
 	}
-	mismatch := token.verify()
-	if mismatch != nil {
-		n.options.Logger.Warn("starting on a restored disk; its replicas wait for their peers", "reason", mismatch)
+	if err := token.verify(); errors.Is(err, fs.ErrNotExist) {
+		n.diskOrigin = diskWithoutToken
+	} else if err != nil {
+		n.options.Logger.Warn("starting on a restored disk; its replicas wait for their peers", "reason", err)
+		n.diskOrigin = diskRestored
 	}
-	return mismatch != nil, nil
+	return nil
+}
+
+// waitUntilTokenIsReplaceable keeps a missing or mismatched token until the node has learned what its
+// disk may have lost of the control state, and until its replicas have logged that they are restored.
+func (n *Node) waitUntilTokenIsReplaceable(ctx context.Context) error {
+	if n.diskOrigin == diskOriginal {
+		return nil
+	}
+	if err := n.control.WaitForRenewal(ctx); err != nil {
+		return err
+	}
+	return n.host.WaitForSync(ctx)
 }
 
 func (n *Node) startTokenReplacement() error {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() {
-		// A token that does not match must remain until the replicas have logged that they are restored.
-		for stopError := n.host.WaitForSync(ctx); stopError == nil; stopError = wait.Sleep(ctx, tokenInterval) {
+		for stopError := n.waitUntilTokenIsReplaceable(ctx); stopError == nil; stopError = wait.Sleep(ctx, tokenInterval) {
 			if err := n.getDiskToken().replace(); err != nil {
 				n.options.Logger.Warn("the disk token was not replaced", "error", err)
 			}

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -31,7 +33,9 @@ func TestDiskTokenDetectsACopyButNoRename(t *testing.T) {
 				}
 			}
 			require.NoError(t, os.Mkdir(filepath.Join(root, "original"), 0o700))
-			requireMatch("a directory without a token", getToken("original"), true)
+			if err := getToken("original").verify(); !errors.Is(err, fs.ErrNotExist) {
+				t.Fatalf("verify returned %v for a directory without a token, expected %v", err, fs.ErrNotExist)
+			}
 			require.NoError(t, getToken("original").replace())
 			requireMatch("the original", getToken("original"), true)
 

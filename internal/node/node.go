@@ -29,11 +29,12 @@ import (
 
 // Node is a running process of a deployment.
 type Node struct {
-	options   Options
-	self      config.Node
-	directory string
-	peerTLS   *pki.Reloader
-	s3TLS     *pki.Reloader // Nil without HTTPS.
+	options    Options
+	self       config.Node
+	directory  string
+	diskOrigin diskOrigin
+	peerTLS    *pki.Reloader
+	s3TLS      *pki.Reloader // Nil without HTTPS.
 
 	corruption *corruptionMonitor
 	scheduler  *scheduler.Scheduler

@@ -33,6 +33,9 @@ func (n *Node) openRaftHost() error {
 	n.closeLater(n.transport.Close)
 	n.transport.Handle(methodIsFinishingRequests, n.handleIsFinishingRequests)
 
+	if err := n.detectDiskOrigin(); err != nil {
+		return err
+	}
 	var configuredNodes []topology.Node
 	for _, node := range options.Config.Nodes {
 		configuredNodes = append(configuredNodes, node.GetTopology())
@@ -45,6 +48,7 @@ func (n *Node) openRaftHost() error {
 		Initial:               initial,
 		ConfiguredNodes:       configuredNodes,
 		ConsumeBootstrapToken: options.Config.GetBootstrapToken(options.FS).Consume,
+		HasIntactDisk:         n.diskOrigin == diskOriginal,
 		SecretsKey:            options.SecretsKey,
 		Now:                   options.Now,
 		Logger:                options.Logger,
@@ -54,16 +58,12 @@ func (n *Node) openRaftHost() error {
 		return err
 	}
 
-	isDiskRestored, err := n.detectRestoredDisk()
-	if err != nil {
-		return err
-	}
 	n.host, err = multiraft.Open(multiraft.Options{
 		CheckpointBytes:    segmentsPerCheckpoint * n.log.GetSegmentSize(),
 		Node:               options.ID,
 		Log:                n.log,
 		Store:              n.store,
-		IsDiskRestored:     isDiskRestored,
+		IsDiskRestored:     n.diskOrigin == diskRestored,
 		Transport:          n.transport,
 		Scheduler:          n.scheduler,
 		NewStateMachine:    n.newStateMachine,

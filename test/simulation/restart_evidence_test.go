@@ -104,3 +104,50 @@ func TestStatusNamesTheRecoveryIfAnEmptyVoterOfAForcedClusterReachesTheOldGroupF
 		require.NoError(f.t, f.checkStatusAfterDrain("key", http.StatusOK))
 	})
 }
+
+// The replicas confirm each other without the control group, so they soon look like intact ones. Only the fourth node knows of the forced failover.
+func TestEmptyReplicasOfAWholeShardDoNotResumeTheReplacedControlGroup(t *testing.T) {
+	runWithNonVoters(t, func(f bucketFixture) {
+		replicas := require.Value(f.operator.Refresh(f.t.Context())).Clusters[topology.ClusterB].Placement[0]
+		wiped := slices.DeleteFunc(f.listMachines(topology.ClusterB), func(m *machine) bool { return !slices.Contains(replicas, m.id) })
+		time.Sleep(pastLease)
+		f.forceAlone(topology.ClusterB)
+		f.restartAlone(topology.ClusterA)
+		f.listMachines(topology.Witness)[0].start()
+		wipeMachines(wiped)
+		for range 2 {
+			for _, m := range wiped {
+				m.stop(0)
+				m.start()
+			}
+			time.Sleep(2 * pastLease)
+			f.requireStatus(topology.ClusterA, s3client.Request{Method: http.MethodDelete, Key: "key"}, http.StatusServiceUnavailable, "a DELETE")
+		}
+	})
+}
+
+// The witness awaited cluster b as a voter of the replaced group, and has no vote in the forced one.
+func TestStatusNamesTheRecoveryIfRestoredVotersOfAForcedClusterStartFirst(t *testing.T) {
+	runBucketTest(t, func(f bucketFixture) {
+		time.Sleep(pastLease)
+		backups := clusterDisks{}
+		for _, m := range f.listMachines(topology.ClusterB)[:2] {
+			backups[m] = f.copyFiles(m.disk)
+		}
+		f.forceAlone(topology.ClusterB)
+		f.requireStatus(topology.ClusterB, s3client.Request{Method: http.MethodPut, Key: "key"}, http.StatusOK, "a PUT")
+		f.restartAlone(topology.ClusterA)
+		f.listMachines(topology.Witness)[0].start()
+		for _, m := range f.listMachines(topology.ClusterB)[:2] {
+			m.disk = backups[m]
+			m.start()
+		}
+		time.Sleep(2 * pastLease)
+		f.requireStatus(topology.ClusterA, s3client.Request{Method: http.MethodDelete, Key: "key"}, http.StatusServiceUnavailable, "a DELETE")
+		f.startStoppedMachines()
+		time.Sleep(2 * pastLease)
+		f.waitForAwaitedStep(`"epochstore control recover"`)
+		require.NoError(f.t, f.recoverControlGroup())
+		require.NoError(f.t, f.checkStatusAfterDrain("key", http.StatusOK))
+	})
+}

@@ -91,7 +91,7 @@ func TestControlVotersOnBackupsWaitForStoppedNodes(t *testing.T) {
 		}
 		startAsRestored(voters...)
 		f.requireNoControlLeader()
-		for _, m := range voters { // The token matches by now, so only the replicas remember the restore.
+		for _, m := range voters { // This start lacks --restored.
 			m.stop(0)
 			m.start()
 		}

@@ -47,6 +47,9 @@ type ClientOptions struct {
 	ConfiguredNodes []topology.Node
 	// ConsumeBootstrapToken reports whether it has durably deleted a token that permits one first start.
 	ConsumeBootstrapToken func() (bool, error)
+	// HasIntactDisk is false if Directory was empty or restored at a start, and the node had not renewed its lease between that start and this one.
+	// Neither the Configuration nor the replicas can show that, because nodes that have lost as much may have supplied them.
+	HasIntactDisk bool
 }
 
 // Client follows the Configuration and holds the lease of one node.
@@ -94,6 +97,7 @@ type Client struct {
 
 	renewalCount        atomic.Uint64
 	renewalFailureCount atomic.Uint64
+	onFirstRenewal      chan struct{} // Closed by it.
 
 	stop       context.CancelFunc
 	goroutines sync.WaitGroup
@@ -118,7 +122,7 @@ func OpenClient(options ClientOptions) (*Client, error) {
 		stop:        func() {},
 		voterMarks:  receivedVoterMarks{marks: multiraft.VoterMarks{}},
 	}
-	c.onBootstrapPermission = make(chan struct{}, 1)
+	c.onBootstrapPermission, c.onFirstRenewal = make(chan struct{}, 1), make(chan struct{})
 	c.files = control.NewConfigurationStore(retryfs.FS{FS: options.FS, ShouldRetry: c.shouldRetryWrite}, options.Directory)
 	known, err := c.files.LoadConfiguration()
 	var minRevision uint64

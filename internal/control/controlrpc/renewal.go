@@ -71,7 +71,9 @@ func (c *Client) renewLeases(ctx context.Context) {
 			})
 			continue
 		}
-		c.renewalCount.Add(1)
+		if c.renewalCount.Add(1) == 1 {
+			close(c.onFirstRenewal)
+		}
 		c.inheritedWatermarks.CompareAndSwap(request.InheritedWatermarks, nil)
 		c.replicas.SetNewShards(answer.response.NewShards) // It precedes ConfirmWatermarks, which admits proposals.
 		if !areWatermarksConfirmed && !answer.response.AreWatermarksWithheld {
@@ -87,6 +89,16 @@ func (c *Client) renewLeases(ctx context.Context) {
 			wait.Notify(c.onRenewal)
 		}
 		waitForRenewal()
+	}
+}
+
+// WaitForRenewal returns nil once the node has reached a serving control leader since its start.
+func (c *Client) WaitForRenewal(ctx context.Context) error {
+	select {
+	case <-c.onFirstRenewal:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
 	}
 }
 

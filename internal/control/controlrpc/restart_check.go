@@ -10,7 +10,6 @@ import (
 
 	"github.com/epochstore/epochstore/internal/base/wait"
 	"github.com/epochstore/epochstore/internal/control"
-	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -83,7 +82,8 @@ func (c *Client) IsBlockedByRestart() bool {
 
 // ListAwaitedClusters returns the clusters of which a node must answer before this one, a control voter, may serve as the leader.
 func (c *Client) ListAwaitedClusters() []topology.Site {
-	if !c.IsBlockedByRestart() || c.isSuperseded() {
+	isVoter := slices.Contains(c.GetConfiguration().ListPossibleVoters(), c.self)
+	if !isVoter || !c.IsBlockedByRestart() || c.isSuperseded() {
 		return nil
 	}
 	c.restartCheck.mutex.Lock()
@@ -130,18 +130,7 @@ func (c *Client) handleGetRestartEvidence(context.Context, topology.NodeID, stru
 }
 
 func (c *Client) getRestartEvidence() restartEvidence {
-	return restartEvidence{Generation: c.getLatestGeneration(), HasPassedCheck: c.hasPassedRestartCheck(), HasIntactDisk: c.hasIntactReplica()}
-}
-
-// hasIntactReplica reports whether the node has a replica of a shard that is neither empty nor restored.
-// Its Configuration proves nothing, because any node may have supplied that since the loss of the disk.
-func (c *Client) hasIntactReplica() bool {
-	for shard := range c.GetConfiguration().ShardCount {
-		if group := c.replicas.GetGroup(multiraft.GroupID(shard)); group != nil && !group.GetStatus().IsEmptyOrRestored() {
-			return true
-		}
-	}
-	return false
+	return restartEvidence{Generation: c.getLatestGeneration(), HasPassedCheck: c.hasPassedRestartCheck(), HasIntactDisk: c.options.HasIntactDisk}
 }
 
 // getLatestGeneration returns the latest generation that the node has learned of. It may not have joined that group.

@@ -116,7 +116,8 @@ func (d *deployment) startNodes(ids ...topology.NodeID) {
 
 func (d *deployment) startNode(id topology.NodeID) *testNode {
 	t := d.t
-	if d.disks[id] == nil {
+	hasIntactDisk := d.disks[id] != nil
+	if !hasIntactDisk {
 		d.disks[id] = vfs.NewMem()
 	}
 	disk, logger := d.disks[id], slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", id)
@@ -131,7 +132,7 @@ func (d *deployment) startNode(id topology.NodeID) *testNode {
 	require.NoError(t, err)
 	store, err := rowstore.Open(rowstore.Options{FS: disk, Directory: "rows", Log: log, Logger: logger, OnFatal: onFatal, MemoryBytes: 8 << 20})
 	require.NoError(t, err)
-	client, err := controlrpc.OpenClient(controlrpc.ClientOptions{ConsumeBootstrapToken: d.consumeBootstrapToken, Transport: network, FS: disk, Directory: "/", Initial: d.initial, ConfiguredNodes: d.network.Nodes, Now: time.Now, Logger: logger, OnFatal: onFatal})
+	client, err := controlrpc.OpenClient(controlrpc.ClientOptions{HasIntactDisk: hasIntactDisk, ConsumeBootstrapToken: d.consumeBootstrapToken, Transport: network, FS: disk, Directory: "/", Initial: d.initial, ConfiguredNodes: d.network.Nodes, Now: time.Now, Logger: logger, OnFatal: onFatal})
 	require.NoError(t, err)
 	host, err := multiraft.Open(multiraft.Options{
 		Node: id, Log: log, Store: store, Transport: network, OnFatal: onFatal, Logger: logger,

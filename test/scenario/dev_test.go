@@ -153,7 +153,7 @@ func TestDevCommandsRunFailoverAndKeepData(t *testing.T) {
 	}
 	uploadEmptyObject("on a")
 	s.runLine(loadEnvironment + `epochstore dev fault --dir "$D" isolate-cluster a
-		epochstore dev fault --dir "$D" set-clock-offset b -600
+		epochstore dev fault --dir "$D" set-clock-offset b -240
 		epochstore failover --to b`)
 	uploadEmptyObject("on b")
 	s.runLine(`epochstore dev fault --dir "$D" pause-node a 1; epochstore dev down --dir "$D"`)
@@ -165,7 +165,7 @@ func TestDevCommandsRunFailoverAndKeepData(t *testing.T) {
 
 	s.runLine(`epochstore dev up --dir "$D" --detach`)
 	stored, err := client.StatObject(t.Context(), bucket, "on b", minio.StatObjectOptions{})
-	if err != nil || time.Since(stored.LastModified) < 600*time.Second {
+	if err != nil || time.Since(stored.LastModified) < 240*time.Second {
 		t.Errorf("after a restart, the object has Last-Modified %v and error %v; expected the clock of b", stored.LastModified, err)
 	}
 }

@@ -6,6 +6,9 @@ the median of the voters. A clock that was ahead dated writes freely, and in an 
 **Design.** Every 3 s a node reads the witness and three nodes of each cluster. Each site gets one reading, the median of its nodes. A date that is over 5 minutes from the
 reference is replaced by it. The control leader does the same to the time of every command, which covers `ActivatedAt`. An offset of 30 s changes nothing.
 
+Whatever is compared with the date of an epoch reads the same clock: the hold period of a merge, and the hold-down of automatic failovers. Both first used the node's own clock,
+so a standby that was a day ahead held no copies after the drain, and a control leader that was ahead skipped the hold-down.
+
 | Sites that answer | Reference |
 |---|---|
 | Three | Their median |

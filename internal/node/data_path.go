@@ -22,15 +22,16 @@ func (n *Node) startDataPath() error {
 	n.startHealing(router)
 
 	service := replication.Start(replication.Options{
-		IsShippingUrgent: n.control.IsShippingUrgent,
-		Packs:            n.packs,
-		Scheduler:        n.scheduler,
-		Transport:        n.transport,
-		Router:           router,
-		Server:           server,
-		Host:             n.host,
-		GetConfiguration: n.control.GetConfiguration,
-		Logger:           n.options.Logger,
+		IsShippingUrgent:   n.control.IsShippingUrgent,
+		ReadDeploymentTime: n.control.ReadDeploymentTime,
+		Packs:              n.packs,
+		Scheduler:          n.scheduler,
+		Transport:          n.transport,
+		Router:             router,
+		Server:             server,
+		Host:               n.host,
+		GetConfiguration:   n.control.GetConfiguration,
+		Logger:             n.options.Logger,
 	})
 	n.replication.Store(service)
 	n.stopLater(service.Close)

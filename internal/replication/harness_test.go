@@ -125,7 +125,8 @@ func (h *harness) startNode(id topology.NodeID) *testNode {
 	}))
 	server := shardrpc.NewServer(shardrpc.ServerOptions{Transport: endpoint, Host: host, Scheduler: nodeScheduler, Now: time.Now})
 	node.Service = Start(Options{
-		Transport: endpoint, Router: shardrpc.NewRouter(endpoint, h.configuration.Load), Server: server, Host: host,
+		ReadDeploymentTime: time.Now,
+		Transport:          endpoint, Router: shardrpc.NewRouter(endpoint, h.configuration.Load), Server: server, Host: host,
 		Scheduler: nodeScheduler, Packs: interceptedPackStore{node.packs, h}, GetConfiguration: h.configuration.Load, Logger: logger,
 		IsShippingUrgent: func() bool { return false },
 	})

@@ -80,7 +80,7 @@ func (w *worker) decodeMerge(payload []byte) (*shard.Merge, []byte, error) {
 func (w *worker) setHoldRule(merge *shard.Merge) {
 	configuration := w.options.GetConfiguration()
 	cluster := configuration.Clusters[w.cluster]
-	merge.HoldEpoch = configuration.GetHoldEpoch(time.UnixMilli(w.options.Server.ReadClock().Time))
+	merge.HoldEpoch = configuration.GetHoldEpoch(w.options.ReadDeploymentTime())
 	merge.IsCompleteCopy = cluster.AwaitsCopy(w.ID) || (cluster.Reconciling && configuration.GetPrimary() != w.cluster)
 }
 

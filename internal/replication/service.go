@@ -16,6 +16,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -40,7 +41,9 @@ type Options struct {
 	Packs            packwriter.Store
 	GetConfiguration func() *control.Configuration
 	IsShippingUrgent func() bool // Whether requests wait for replication.
-	Logger           *slog.Logger
+	// ReadDeploymentTime reads the clock that dates the epochs.
+	ReadDeploymentTime func() time.Time
+	Logger             *slog.Logger
 }
 
 // Service is the replication of one node.

@@ -102,7 +102,7 @@ func (d *deployment) startCluster(endpoint *transport.Transport) *cluster {
 	server := shardrpc.NewServer(shardrpc.ServerOptions{Transport: endpoint, Host: host, Scheduler: nodeScheduler, Now: time.Now})
 	replicator := replication.Start(replication.Options{
 		Transport: endpoint, Router: router, Server: server, Host: host, Scheduler: nodeScheduler, Packs: packs, Logger: logger,
-		GetConfiguration: d.control.getReplicationConfiguration, IsShippingUrgent: func() bool { return false },
+		GetConfiguration: d.control.getReplicationConfiguration, IsShippingUrgent: func() bool { return false }, ReadDeploymentTime: time.Now,
 	})
 	maintainer := maintenance.Start(maintenance.Options{
 		Host: host, Control: client, GetConfiguration: client.GetConfiguration, GetStableVersion: replicator.GetStableVersion,

@@ -86,6 +86,23 @@ func TestOneSiteWithAWrongClockDatesNoWrite(t *testing.T) {
 	})
 }
 
+func TestStandbyWithAWrongClockHoldsCopiesAfterTheDrain(t *testing.T) {
+	runVersionTest(t, func(f versionFixture) {
+		f.putResource("pack", "", "content")
+		require.NoError(f.t, f.waitForStatus(chaos.CheckDrained))
+		require.Value(f.operator.Failover(f.t.Context(), topology.ClusterB))
+		require.NoError(f.t, f.waitForStatus(chaos.CheckDrained))
+		f.setSiteClock(topology.ClusterA, oneYear)
+		f.deleteVersion(topology.ClusterB, "pack", "")
+		require.NoError(f.t, f.waitForStatus(chaos.CheckDrained))
+		for _, site := range topology.Clusters {
+			if count := f.countHeldCopies(site); count != 1 {
+				t.Errorf("cluster %s holds %d copies, expected 1", site, count)
+			}
+		}
+	})
+}
+
 // Cluster b has most of the voters that answer.
 func TestSurvivorWithAWrongClockDatesNeitherItsEpochNorAWrite(t *testing.T) {
 	for _, offset := range []time.Duration{oneYear, -oneYear} {

@@ -14,7 +14,7 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-// The deployment's clock is the median of the three sites' wall clocks. It only dates writes and epochs, and orders nothing.
+// The deployment's clock is the median of the three sites' wall clocks. It dates writes and epochs, measures the age of an epoch, and orders nothing.
 // A site has one reading however many voters it has, because the nodes of a site usually share a time source.
 
 const (
@@ -42,6 +42,9 @@ func (c *Client) CorrectWriteTime(ctx context.Context, local time.Time) time.Tim
 	}
 	return c.correctTime(local)
 }
+
+// ReadDeploymentTime is correctTime for the node's own wall clock. Use it for a comparison with the date of an epoch. It never waits.
+func (c *Client) ReadDeploymentTime() time.Time { return c.correctTime(c.now()) }
 
 // correctTime returns local, a present reading of any wall clock, unless that is over maxClockOffset from the deployment's clock.
 func (c *Client) correctTime(local time.Time) time.Time {

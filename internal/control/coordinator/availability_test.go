@@ -29,6 +29,19 @@ func TestRestartDoesNotRepeatTheFailoverHoldDown(t *testing.T) {
 	})
 }
 
+func TestControlLeaderWithAWrongClockKeepsTheFailoverHoldDown(t *testing.T) {
+	runTest(t, control.InitialOptions{}, func(t *testing.T, d *deployment) {
+		d.clockOffsets[b].Store(int64(time.Hour))
+		start := failOverTwice(t, d)
+		d.stopNodes(listNodes(a, testNodeCount)...)
+		time.Sleep(failoverHoldDown / 2)
+		d.waitUntil("b is the primary", func(c *control.Configuration) bool { return c.GetPrimary() == b })
+		if elapsed := time.Since(start); elapsed < failoverHoldDown {
+			t.Errorf("the third automatic failover came after %v, expected at least %v", elapsed, failoverHoldDown)
+		}
+	})
+}
+
 func TestWitnessThatIsCutOffFromThePrimaryGivesUpTheLeadership(t *testing.T) {
 	runTest(t, control.InitialOptions{DisableAutomaticFailover: true}, func(t *testing.T, d *deployment) {
 		id, configuration := topology.NewNodeID(witness, 0), d.GetConfiguration()

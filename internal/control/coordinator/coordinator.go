@@ -46,7 +46,6 @@ type Coordinator struct {
 	client *controlrpc.Client
 	server *controlrpc.Server
 	logger *slog.Logger
-	now    func() time.Time // The wall clock.
 
 	mutex       sync.Mutex
 	observed    observation
@@ -67,7 +66,6 @@ func Start(options Options) *Coordinator {
 		client:   options.Client,
 		server:   controlrpc.NewServer(options.Client, options.Host),
 		logger:   options.Logger,
-		now:      options.Now,
 		outageAt: map[topology.Site]time.Time{},
 		changed:  make(chan struct{}),
 		stop:     stop,
@@ -178,7 +176,7 @@ func (c *Coordinator) getLeaderView() *view {
 	}
 	v := &view{
 		observation: c.observed, now: now, leaderSince: c.leaderSince, controlVoters: status.Voters, controlTargetVoters: status.TargetVoters,
-		wallTime: c.now(), reports: c.server.GetReports(), backlogs: control.GetBacklogs(group),
+		wallTime: c.client.ReadDeploymentTime(), reports: c.server.GetReports(), backlogs: control.GetBacklogs(group),
 	}
 	for _, cluster := range topology.Clusters {
 		if !slices.ContainsFunc(v.configuration.ListNodeIDs(cluster), v.isAlive) {

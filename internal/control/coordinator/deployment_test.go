@@ -46,6 +46,7 @@ type deployment struct {
 	// diskUsages maps a topology.NodeID to the control.DiskUsage that it reports instead of an empty disk.
 	diskUsages      sync.Map
 	isTokenConsumed atomic.Bool
+	clockOffsets    [witness + 1]atomic.Int64 // The time.Duration by which the wall clocks of a site are ahead.
 
 	mutex   sync.Mutex
 	running map[topology.NodeID]*testNode
@@ -132,7 +133,8 @@ func (d *deployment) startNode(id topology.NodeID) *testNode {
 	require.NoError(t, err)
 	store, err := rowstore.Open(rowstore.Options{FS: disk, Directory: "rows", Log: log, Logger: logger, OnFatal: onFatal, MemoryBytes: 8 << 20})
 	require.NoError(t, err)
-	client, err := controlrpc.OpenClient(controlrpc.ClientOptions{HasIntactDisk: hasIntactDisk, ConsumeBootstrapToken: d.consumeBootstrapToken, Transport: network, FS: disk, Directory: "/", Initial: d.initial, ConfiguredNodes: d.network.Nodes, Now: time.Now, Logger: logger, OnFatal: onFatal})
+	readClock := func() time.Time { return time.Now().Add(time.Duration(d.clockOffsets[id.GetSite()].Load())) }
+	client, err := controlrpc.OpenClient(controlrpc.ClientOptions{HasIntactDisk: hasIntactDisk, ConsumeBootstrapToken: d.consumeBootstrapToken, Transport: network, FS: disk, Directory: "/", Initial: d.initial, ConfiguredNodes: d.network.Nodes, Now: readClock, Logger: logger, OnFatal: onFatal})
 	require.NoError(t, err)
 	host, err := multiraft.Open(multiraft.Options{
 		Node: id, Log: log, Store: store, Transport: network, OnFatal: onFatal, Logger: logger,
@@ -144,7 +146,7 @@ func (d *deployment) startNode(id topology.NodeID) *testNode {
 		},
 	})
 	require.NoError(t, err)
-	coordinator := Start(Options{Node: id, Client: client, Host: host, GetDiskUsage: func() controlrpc.DiskUsage { return d.getDiskUsage(id) }, Now: time.Now, Logger: logger})
+	coordinator := Start(Options{Node: id, Client: client, Host: host, GetDiskUsage: func() controlrpc.DiskUsage { return d.getDiskUsage(id) }, Now: readClock, Logger: logger})
 	require.NoError(t, network.Listen(id.String()))
 	// In a full node, the replication service logs the active epoch, and copies the shards to a forced peer.
 	ctx, stopLogging := context.WithCancel(t.Context())

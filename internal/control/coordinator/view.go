@@ -62,7 +62,7 @@ func getPendingEpoch(configuration *control.Configuration) object.Epoch {
 type view struct {
 	observation
 	now         time.Time
-	wallTime    time.Time
+	wallTime    time.Time // On the deployment's clock, like the dates of the epochs.
 	leaderSince time.Time
 	// outageAt is when each cluster last had no live node.
 	outageAt            map[topology.Site]time.Time

@@ -21,6 +21,16 @@ time, so its names and figures may be out of date. The [manual](../README.md#doc
 | [prefix-deletes](prefix-deletes.md) | Deleting keys that have not drained |
 | [replicated-uploads](replicated-uploads.md) | Multipart uploads that survive a failover |
 | [verify](verify.md) | Comparing the clusters while they change |
+| [strict-buckets](strict-buckets.md) | Buckets that give no stale answer, and the evidence that a key is settled |
+| [held-copies](held-copies.md) | Keeping what a failover's users delete, and undoing it |
+| [carried-state](carried-state.md) | State that a self-copy only copies |
+| [multipart-self-copies](multipart-self-copies.md) | A multipart copy of a whole key onto itself |
+| [replaced-state](replaced-state.md) | Requests that restate what the drain has just replaced |
+| [unsettled-limits](unsettled-limits.md) | Bounding the work and the authority on an unsettled key |
+| [access-ceiling](access-ceiling.md) | Access to a key whose body is missing |
+| [deployment-clock](deployment-clock.md) | One clock for the dates of writes and epochs |
+| [operator-steps](operator-steps.md) | Asking the operator where the nodes lack evidence |
+| [one-node-short](one-node-short.md) | Draining without a node that is lost for good |
 
 ## Latency and scheduling
 
@@ -51,6 +61,9 @@ time, so its names and figures may be out of date. The [manual](../README.md#doc
 | [election-ties](election-ties.md) | Concurrent elections |
 | [joint-consensus](joint-consensus.md) | Moving a control vote |
 | [shards-and-peers](shards-and-peers.md) | How many shards and peers a node has, and how a cluster grows |
+| [nine-votes](nine-votes.md) | Three control votes at each site |
+| [start-terms](start-terms.md) | Keeping two histories out of one Raft term |
+| [restored-disks](restored-disks.md) | Telling a restored disk from a power loss |
 
 ## Storage
 
@@ -91,6 +104,7 @@ time, so its names and figures may be out of date. The [manual](../README.md#doc
 | [deployment-files](deployment-files.md) | Generating the load balancer's configuration and the units |
 | [graceful-shutdown](graceful-shutdown.md) | Restarting without a failed write |
 | [diagnosis](diagnosis.md) | One diagnosis for the console, `status` and the alerts |
+| [sdk-retries](sdk-retries.md) | Failovers that fit an SDK's retry quota |
 
 ## Testing
 
@@ -101,6 +115,7 @@ time, so its names and figures may be out of date. The [manual](../README.md#doc
 | [chaos-runs](chaos-runs.md) | Making chaos runs able to fail |
 | [simulation](simulation.md) | A deployment in virtual time |
 | [development-faults](development-faults.md) | Injecting faults into real processes |
+| [replay](replay.md) | A CI result that repeats |
 
 ## Bugs
 
@@ -108,54 +123,34 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 
 | ID | Class | State | Test |
 |---|---|---|---|
-| [admin5-01-unseen](bug-admin5-01-unseen.md) | LOSS | open | `TestControlVotersOnBackupsWaitForStoppedNodes` (test/simulation) |
-| [admin5-03-forced](bug-admin5-03-forced.md) | LOSS | open | `TestOldStandbyIsReconciledAfterAForcedFailoverWithOldWatermarks` (test/simulation) |
-| [client5-03](bug-client5-03.md) | LOSS | open | `TestGarbageCollectionKeepsTheTargetOfAnUnshippedReference` (test/simulation) |
-| [client6-02](bug-client6-02.md) | LOSS | open | `TestMultipartSelfCopyStaysBeneathAnUnshippedUpload` (test/simulation) |
-| [client6-03](bug-client6-03.md) | LOSS | open | `TestUnshippedGarbageCollectionKeepsTheTargetOfALaterReference` (test/simulation) |
-| [fencing-11-unrecorded](bug-fencing-11-unrecorded.md) | LOSS | open | `TestRollbackAfterAnUnrecordedExclusionWaitsForTheAbsentReplica` (internal/multiraft) |
-| [fencing-12-return](bug-fencing-12-return.md) | LOSS | open | `TestControlRollbackAfterAnUnseenReturnLosesNothing` (internal/multiraft) |
-| [fix31-01-moved](bug-fix31-01-moved.md) | LOSS | open | `TestReplicaThatJoinedAfterTheBackupsDoesNotDiverge` (internal/multiraft) |
-| [fix33-01](bug-fix33-01.md) | LOSS | open | `TestCurrentDiskThatReplacesItsBackupDoesNotDiverge` (internal/multiraft) |
-| [fix6-02-old-file](bug-fix6-02-old-file.md) | LOSS | open | `TestBackupDoesNotDrainWithAFileFromBeforeTheReplacementOfTheWitness` (internal/control/coordinator) |
-| [admin2-01-recent-key](bug-admin2-01-recent-key.md) | SECURITY | open | `TestForcedFailoverRecoversTheRevocationOfARecentKeyOfTheFirstRelease` (internal/control) |
-| [client5-02](bug-client5-02.md) | SECURITY | open | `TestHeaderEditOfS3cmdPublishesNoUnshippedUpload` (test/simulation) |
-| [client5-04](bug-client5-04.md) | SECURITY | open | `TestPeerShowsNoEditFromAfterAVersionsReplacement` (test/keysearch) |
-| [core-03-drained](bug-core-03-drained.md) | SECURITY | open | `TestShareOfNullVersionDoesNotPublishDrainedContent` (test/simulation) |
-| [fix20-grantee-copy-source](bug-fix20-grantee-copy-source.md) | SECURITY | open | `TestGranteeCopyKeepsRestrictionsOfSource` (test/keysearch) |
-| [fix25-02](bug-fix25-02.md) | SECURITY | open | `TestEditOfGranteeCopyKeepsRestrictionsOfSibling` (test/keysearch) |
-| [fix34-02](bug-fix34-02.md) | SECURITY | open | `TestLaterPublicUploadDoesNotPublishRevokedContent` (test/simulation) |
-| [fix37-01](bug-fix37-01.md) | SECURITY | open | `TestSelfCopyOfANullVersionBeneathAMarkerFailsIfItsPullReplacesIt` (test/simulation) |
-| [client6-01](bug-client6-01.md) | WRONG | open | `TestSelfCopyThatRestatesTheMetadataRestoresItsVersion` (test/simulation) |
-| [client6-05](bug-client6-05.md) | WRONG | open | `TestListedSizeMatchesALaterDownload` (test/simulation) |
-| [client6-06](bug-client6-06.md) | WRONG | open | `TestTimeEditOfRcloneKeepsTheChecksumOfAnUnshippedUpload` (test/simulation) |
-| [fencing-13](bug-fencing-13.md) | WRONG | open | `TestDeleteOnAnUnfencedOldPrimaryIsNotUndone`, `TestDeleteAfterTheSecondOfTwoForcedFailoversIsNotUndone` (test/simulation) |
-| [fix28-02-drained](bug-fix28-02-drained.md) | WRONG | open | `TestHeaderEditThatNamesItsVersionStaysBeneathADrainedUpload` (test/simulation) |
-| [forced-retired-old-file](bug-forced-retired-old-file.md) | WRONG | open | `TestRetiredClusterCannotBeForcedWithAFileFromBeforeTheRebuild` (test/simulation) |
-| [ops-07-all-empty](bug-ops-07-all-empty.md) | WRONG | open | `TestEmptyInitialNodesServeNoEmptyStoreWhileAddedNodesAreDown` (test/simulation) |
-| [record-19-lost-dates](bug-record-19-lost-dates.md) | WRONG | open | `TestDateOfAbandonedEpochNeverValidates`, `TestPeerDoesNotValidateADateThatASlowClockRepeats`, `TestUncoveredVersionDoesNotValidateADateThatASlowerPeerRepeated` (internal/shard) |
-| [client4-04-saturated](bug-client4-04-saturated.md) | HANG | open | `TestNodeWithSaturatedHandshakesStaysUp` (internal/deploy) |
-| [drain-K21-versioned](bug-drain-K21-versioned.md) | HANG | open | `TestLostBodyInACompleteCopyDoesNotBlockVersionedExpiry` (test/simulation) |
-| [fix20-03-unshipped](bug-fix20-03-unshipped.md) | HANG | open | `TestMergeReadsFewVersionsAboveCopiedNullVersion` (internal/shard) |
-| [fix31-02](bug-fix31-02.md) | HANG | open | `TestUrgentBodyShipsWhileSmallUploadsOverloadTheLink` (internal/replication) |
-| [fix36-02](bug-fix36-02.md) | HANG | open | `TestOlderVersionShipsWhileTheNullVersionIsRemovedAndUploaded` (internal/replication) |
-| [fix8-02-local-copies](bug-fix8-02-local-copies.md) | HANG | open | `TestRemovedSiblingsAddFewRowsForLocalCopies` (internal/shard) |
-| [storage-K15](bug-storage-K15.md) | HANG | open | `TestRetainedCopiesLeaveRoomForLiveObjects` (test/simulation) |
-| [units-06](bug-units-06.md) | HANG | open | `TestSelfCopyThatKeepsBeingReplacedShipsDuringADrain` (internal/replication) |
+| [access7-02](bug-access7-02.md) | SECURITY | open | `TestSelfCopyDoesNotRestateTheGrantsOfAPurgedObject` (test/keysearch) |
+| [access7-03](bug-access7-03.md) | WRONG | open | `TestCeilingIgnoresADenyStatementThatNoVersionMatches` (test/keysearch) |
+| [strict7-03](bug-strict7-03.md) | WRONG | open | `TestEditInAStrictBucketChangesNoNoncurrentVersion` (test/simulation) |
+| [fix20-03-replaced](bug-fix20-03-replaced.md) | HANG | open | `TestMergeReadsFewVersionsAboveCopiedNullVersion` (internal/shard) |
 | [C-3](bug-C-3.md) | PROMISE | open | `TestEmptyBucketCanBeDeletedDuringAnOutage` (test/simulation) |
 | [ci-18](bug-ci-18.md) | PROMISE | open | `TestStandbyShowsTheEditsOfAForcedPrimaryInOrder` (test/simulation) |
 | [clients-06-header-timeout](bug-clients-06-header-timeout.md) | PROMISE | open | `TestLongCopyOutlastsTheHeaderTimeoutOfItsClient` (internal/s3) |
-| [fix15-02](bug-fix15-02.md) | PROMISE | open | `TestAlternatingBoundAndGranteeEditsKeepRecordSize` (internal/object) |
 | [fix16-02-late](bug-fix16-02-late.md) | PROMISE | open | `TestUploadLimitStartsBeforeASmallLogDiskIsFull` (test/simulation) |
-| [fix21-04](bug-fix21-04.md) | PROMISE | open | `TestFarDateDoesNotBoundABucketWithAnUnusedName` (internal/control) |
 | [fix24-01-longest-round-trip](bug-fix24-01-longest-round-trip.md) | PROMISE | open | `TestSwitchoverForwardsTheLastUploadOfADistantLoadBalancer` (test/simulation) |
-| [fix25-01-purge](bug-fix25-01-purge.md) | PROMISE | open | `TestTagEditKeepsTheDateIfAPurgedFarDateMergesAfterASecondFailover` (internal/shard) |
 | [fix25-03](bug-fix25-03.md) | PROMISE | open | `TestDeletesOfANullVersionShareTheirBacklogEntries` (internal/shard) |
 | [hist-08](bug-hist-08.md) | PROMISE | open | `TestEditsOfAVersionedKeyShareTheirBacklogEntries` (test/simulation) |
 | [lead5-03](bug-lead5-03.md) | PROMISE | open | `TestLateProbeStartsNoElection` (internal/multiraft) |
 | [record-16](bug-record-16.md) | PROMISE | open | `TestForwardedReadOutlastsSlowShipping` (test/simulation) |
 | [record6-01-late](bug-record6-01-late.md) | PROMISE | open | `TestBucketChangeIsAcknowledgedWithinItsEpoch` (test/simulation) |
 | [sdk-01-large-upload](bug-sdk-01-large-upload.md) | PROMISE | open | `TestRefusedLargeUploadIsRepeated` (internal/deploy) |
+| [admin5-01-unseen](bug-admin5-01-unseen.md) | LOSS | outside the fault model | `TestControlVotersOnBackupsWaitForStoppedNodes`, `TestReturningNodeKeepsAndReportsTheControlStateThatSnapshotsLost` (test/simulation) |
+| [fencing-11-unrecorded](bug-fencing-11-unrecorded.md) | LOSS | outside the fault model | `TestRollbackAfterAnUnrecordedExclusionWaitsForTheAbsentReplica`, `TestReturningReplicaKeepsAndReportsTheWritesThatItsGroupLost` (internal/multiraft) |
+| [fencing-12-return](bug-fencing-12-return.md) | LOSS | outside the fault model | `TestControlRollbackAfterAnUnseenReturnLosesNothing`, `TestReturningControlVoterKeepsAndReportsTheWritesThatASnapshotLost` (internal/multiraft) |
+| [fix6-02-old-file](bug-fix6-02-old-file.md) | LOSS | outside the fault model | `TestForcedFailoverWithAFileFromBeforeTheReplacementOfTheWitnessShowsTheOldState` (internal/control/coordinator), `TestEpochOfAClusterOnRestoredDisksEndsOnlyByAWriteOff`, `TestReturningDiskIsReportedAfterItsEpochDrainedFromSnapshots` (test/simulation) |
+| [core-03-drained](bug-core-03-drained.md) | SECURITY | outside the fault model | `TestShareOfNullVersionDoesNotPublishDrainedContent`, `TestSelfCopyDoesNotRestateGrantsThatTheDrainHasJustReplaced`, `TestShareAfterTheWindowDetectsDrainedContentByItsETag` (test/simulation) |
+| [client6-05](bug-client6-05.md) | WRONG | outside the fault model | `TestListedSizeInAStrictBucketMatchesALaterDownload`, `TestStaleListingOfAnAvailableBucketIsDetectable` (test/simulation), `TestMCDownloadsNoStaleTreeFromAStrictBucket` (test/interop) |
+| [fencing-13](bug-fencing-13.md) | WRONG | outside the fault model | `TestDeleteOnAnUnfencedOldPrimaryIsNotUndone`, `TestDeleteAfterTheSecondOfTwoForcedFailoversIsNotUndone`, `TestUnorderedForcedFailoversAreReportedWithTheSupersededWrites`, `TestWritesOfAPrimaryThatRestartsBesideARunningWitnessDrainOrAreReported` (test/simulation) |
+| [fix28-02-drained](bug-fix28-02-drained.md) | WRONG | outside the fault model | `TestHeaderEditThatNamesItsVersionStaysBeneathADrainedUpload`, `TestHeaderEditAfterTheWindowLeavesTheDrainedUploadRecoverable` (test/simulation) |
+| [forced-retired-old-file](bug-forced-retired-old-file.md) | WRONG | outside the fault model | `TestRetiredClusterCannotBeForcedWithAFileFromBeforeTheRebuild`, `TestControlGroupIsNotRecoveredFromRetiredNodesWithAFileFromBeforeTheRebuild` (test/simulation) |
+| [record-19-lost-dates](bug-record-19-lost-dates.md) | WRONG | outside the fault model | `TestDateOfAWrittenOffUploadValidatesNoLaterContent`, `TestSurvivorWithAWrongClockDatesNeitherItsEpochNorAWrite`, `TestDatesRecoverFromWrongClocksWithoutAReference` (test/simulation) |
+| [fix21-04](bug-fix21-04.md) | PROMISE | outside the fault model | `TestWrongClockEndsNoValidationInARecreatedBucket` (test/simulation), `TestDateOfAFastClockDoesNotBoundABucketWithAnUnusedName` (internal/control) |
+| [fix25-01-purge](bug-fix25-01-purge.md) | PROMISE | outside the fault model | `TestTagEditKeepsTheDateAfterAnUnshippedPurgeOfAWronglyDatedKey` (test/simulation), `TestTagEditKeepsTheDateIfAPurgedFastDateMergesAfterASecondFailover` (internal/shard) |
+| [storage-K15](bug-storage-K15.md) | HANG | limit | `TestSupersededCopiesAreReportedBeforeTheyFillTheDisks`, `TestDisksFullOfSupersededCopiesLoseNothingAndNameTheRemedy`, `TestHeldCopiesLeaveRoomForLiveObjects` (test/simulation) |
 | [lead5-01](bug-lead5-01.md) | LOSS | not reproduced | none |
 | [record5-03](bug-record5-03.md) | SECURITY | not reproduced | none |
 | [record-26](bug-record-26.md) | WRONG | not reproduced | none |
@@ -182,9 +177,13 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [admin5-01](bug-admin5-01.md) | LOSS | fixed | `TestControlVotersOnBackupsServeNothingUntilTheyAreRecovered` (test/simulation), `TestLogIDSeparatesControlGroupsOfOneGeneration` (internal/control) |
 | [admin5-03](bug-admin5-03.md) | LOSS | fixed | `TestEmptyStandbyIsNotPromotedAfterTheLossOfAllWatermarks` (test/simulation), `TestStandbyGetsImpliedWatermarksUnlessItsShardsMayBeNew` (internal/control) |
 | [admin5-03-backup](bug-admin5-03-backup.md) | LOSS | fixed | `TestOldStandbyIsNotPromotedAfterTheLossOfAllWatermarks`, `TestOldStandbyIsReconciledAfterAForcedFailoverWithoutWatermarks`, `TestIntactStandbyDrainsAfterAForcedFailoverWithoutWatermarks`, `TestForcedFailoverPromotesAnUnreconciledStandby` (test/simulation) |
+| [admin5-03-forced](bug-admin5-03-forced.md) | LOSS | fixed | `TestOldStandbyIsReconciledAfterAForcedFailoverWithOldWatermarks`, `TestRebuildRestartsAfterAForcedFailoverWithOldWatermarks` (test/simulation), `TestStandbyOfAnOldClusterVersionIsReconciledAfterTheUpgrade` (internal/control/coordinator) |
 | [admin5-04](bug-admin5-04.md) | LOSS | fixed | `TestPurgeSelectsANodeThatChecksThePolicy` (internal/admin), `TestRestoreChecksItsBucketsBeforeItCallsANode` (internal/admin) |
 | [apps-08](bug-apps-08.md) | LOSS | fixed | `TestAbandonedWriteIsNotDeliveredJustAfterAStart` (internal/deploy) |
 | [client2-02](bug-client2-02.md) | LOSS | fixed | `TestEndpointRevealsThatAHeldStreamWasAbandoned` (internal/tools/devcluster) |
+| [client5-03](bug-client5-03.md) | LOSS | fixed | `TestUndoRestoresTheTargetOfAnUnshippedReference`, `TestStrictBucketListsNoPackWithoutItsUnshippedReference` (test/simulation), `TestUndoRepairsAResticRepository` (test/interop) |
+| [client6-02](bug-client6-02.md) | LOSS | fixed | `TestMultipartSelfCopyStaysBeneathAnUnshippedUpload` (test/simulation), `TestMultipartHeaderEditsStayBeneathUnshippedChanges` (test/interop) |
+| [client6-03](bug-client6-03.md) | LOSS | fixed | `TestUndoRestoresWhatAnUnshippedGarbageCollectionDeleted`, `TestStrictBucketShowsNoPackThatAnUnshippedPruneDeleted` (test/simulation), `TestUndoRepairsAResticRepository` (test/interop) |
 | [clients-02](bug-clients-02.md) | LOSS | fixed | `TestAbandonedWriteIsNotDelivered` (internal/deploy) |
 | [clients-03](bug-clients-03.md) | LOSS | fixed | `TestCopyReportsTheDrainStateOfItsSource` (test/simulation) |
 | [core-01](bug-core-01.md) | LOSS | fixed | `TestSwitchoverDropsAbandonedWrite` (test/simulation) |
@@ -204,7 +203,9 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [fix17-01](bug-fix17-01.md) | LOSS | fixed | `TestRestoreRefusesALostBodyAfterARestartOfItsSource` (test/simulation), `TestRescanIsPendingUntilAWholePassEnds` (internal/storage/scrub) |
 | [fix19-01](bug-fix19-01.md) | LOSS | fixed | `TestRecentDrainCountsAsRetainedCopiesBeforeTheyAreCounted` (internal/control) |
 | [fix19-02](bug-fix19-02.md) | LOSS | fixed | `TestRecentDrainCountsAsRetainedCopiesBeforeTheyAreCounted` (internal/control) |
-| [fix31-01](bug-fix31-01.md) | LOSS | fixed | `TestReplicaThatReturnsToARolledBackGroupDoesNotDiverge`, `TestMinTermAppliesWhileAnAssignedReplicaIsAbsent`, `TestMinTermChangesNoTermWhileEveryVoterOrALeaderReplies` (internal/multiraft), `TestStandbyReplicaThatMissedTheReconciliationLosesNoLaterWrite` (test/simulation), `TestOnlyAForcedIncarnationSetsAMinTerm` (internal/control) |
+| [fix31-01](bug-fix31-01.md) | LOSS | fixed | `TestReplicaThatReturnsToARolledBackGroupDoesNotDiverge`, `TestAssignedReplicaThatTheBackupsLackDoesNotDiverge`, `TestRestartBesideALeaderChangesNoTerm` (internal/multiraft), `TestStandbyReplicaThatMissedTheReconciliationLosesNoLaterWrite` (test/simulation) |
+| [fix31-01-moved](bug-fix31-01-moved.md) | LOSS | fixed | `TestReplicaThatJoinedAfterTheBackupsDoesNotDiverge` (internal/multiraft) |
+| [fix33-01](bug-fix33-01.md) | LOSS | fixed | `TestCurrentDiskThatReplacesItsBackupDoesNotDiverge` (internal/multiraft) |
 | [fix4-01](bug-fix4-01.md) | LOSS | fixed | `TestMergeAwaitsTheSuccessorOfTheWitness` (internal/control) |
 | [fix5-01](bug-fix5-01.md) | LOSS | fixed | `TestStableVersionWaitsForTheReconciliationOfAForcedShard` (internal/replication), `TestCopyCarriesAStableKeyEditThatIsCollectedLater` (internal/shard) |
 | [fix5-03](bug-fix5-03.md) | LOSS | fixed | `TestMergeAwaitsTheSuccessorOfTheWitness` (internal/control) |
@@ -230,6 +231,8 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [recovery-04](bug-recovery-04.md) | LOSS | fixed | `TestRepeatedForcedFailoversLoseNoBucketAndNoRevocation` (internal/control) |
 | [recovery-05](bug-recovery-05.md) | LOSS | fixed | `TestPurgeHistoryDistinguishesCollidingPrefixes` (internal/shard) |
 | [recovery-07](bug-recovery-07.md) | LOSS | fixed | `TestRebuildRefusesAPrimaryWithoutAQuorum` (test/operation) |
+| [restore7-01](bug-restore7-01.md) | LOSS | fixed | `TestRestoredVoterBesideAnEmptyWitnessWaitsForTheCurrentVoter` (test/simulation) |
+| [restore7-02](bug-restore7-02.md) | LOSS | fixed | `TestRestoredReplicaBesideAnEmptyOneStartsNoShardWithIncompleteWatermarks` (internal/multiraft) |
 | [retention-01](bug-retention-01.md) | LOSS | fixed | `TestUploadAfterPurgeGetsAnEntryOfItsOwnEpoch` in `internal/shard` |
 | [retention-03](bug-retention-03.md) | LOSS | fixed | `TestReplay` (test/keysearch), for the copy's position; none for the race |
 | [retention-06](bug-retention-06.md) | LOSS | fixed | `TestCopyReportsTheDrainStateOfItsSource` (test/simulation) |
@@ -237,6 +240,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [storage-07](bug-storage-07.md) | LOSS | fixed | `TestBodyOfAnEditedRowIsServedAndReusedOnlyIfItIsTheSame` (internal/storage/rowstore) |
 | [storage-K01](bug-storage-K01.md) | LOSS | fixed | `TestShardWhoseLastEntryIsDamagedOnEveryCopyServesNoRead` (internal/multiraft) |
 | [storage-K05](bug-storage-K05.md) | LOSS | fixed | `TestUnreadablePageCostsOnlyItsRecords` (internal/storage/segmentlog) |
+| [undo7-03](bug-undo7-03.md) | LOSS | fixed | `TestUndoThatFillsTheDisksEvictsNoneOfItsSources`, `TestUndoPausesTheEvictionForALimitedTime` (test/simulation) |
 | [units-07](bug-units-07.md) | LOSS | fixed | `TestReplay` (test/keysearch) |
 | [21.8](bug-21.8.md) | SECURITY | fixed | `TestCompactErasesPurgedKeysFromTheDrainLog` (test/simulation) |
 | [22.10](bug-22.10.md) | SECURITY | fixed | `TestRevivedBucketWithUploadsStaysPrivateAndIsReported` (test/simulation) |
@@ -246,7 +250,11 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [23.4](bug-23.4.md) | SECURITY | fixed | `TestProtocol/TagConditionsIgnoreCase` (test/protocol) |
 | [23.5](bug-23.5.md) | SECURITY | fixed | `TestProtocol/ConditionsNeedReadAccess` (test/protocol) |
 | [23.6](bug-23.6.md) | SECURITY | fixed | `TestProtocol/OperatorPurge` (test/protocol) |
+| [access7-01](bug-access7-01.md) | SECURITY | fixed | `TestReplay`, "a self-copy publishes the upload that follows a removal" and "a self-copy publishes the successor of a removed null version" (test/keysearch) |
+| [admin2-01-recent-key](bug-admin2-01-recent-key.md) | SECURITY | fixed | `TestForcedFailoverRecoversTheRevocationOfARecentKeyOfTheFirstRelease`, `TestForcedFailoverIntersectsTheUnorderedBucketPermissionsOfTheFirstRelease` (internal/control) |
 | [admin6-01](bug-admin6-01.md) | SECURITY | fixed | `TestCopyWaitsForUploadsAfterItsScan`, `TestWriteOffCoversUploadsAfterTheScanOfACopy` (test/simulation) |
+| [client5-02](bug-client5-02.md) | SECURITY | fixed | `TestHeaderEditOfS3cmdPublishesNoUnshippedChange`, `TestHeaderEditOfS3cmdAcrossTheDrainPublishesNothing` (test/simulation); `TestHeaderEditsStayBeneathUnshippedChanges` (test/interop) |
+| [client5-04](bug-client5-04.md) | SECURITY | fixed | `TestPeerShowsNoEditFromAfterAVersionsReplacement`, `TestCeilingOutlastsAFailoverAndEndsWithALocalEdit` and the property `access` of `TestSearch` (test/keysearch) |
 | [core-03](bug-core-03.md) | SECURITY | fixed | `TestShareOfNullVersionDoesNotPublishPulledContent`, `TestSelfCopyDoesNotUndoThePulledRevocation` (test/simulation) |
 | [fencing-03](bug-fencing-03.md) | SECURITY | fixed | `TestLostDeletionsAreRecoveredInAnyOrderOfNodes` (internal/control) |
 | [fencing-04](bug-fencing-04.md) | SECURITY | fixed | `TestPermissionChangeFencesNodesThatLackIt` (internal/control/coordinator) |
@@ -263,14 +271,18 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [fix19-03](bug-fix19-03.md) | SECURITY | fixed | `TestBucketThatIsMergedAfterAWriteOffIsNotPublic` (internal/control) |
 | [fix20-02](bug-fix20-02.md) | SECURITY | fixed | `TestCopyOfAlternativeTagsNeedsPermissionToReadTags` (test/keysearch) |
 | [fix20-grantee-copy](bug-fix20-grantee-copy.md) | SECURITY | fixed | `TestGranteeCopyKeepsRestrictionsOfSibling` (test/keysearch) |
+| [fix20-grantee-copy-source](bug-fix20-grantee-copy-source.md) | SECURITY | fixed | `TestGranteeCopyKeepsRestrictionsOfSource` (test/keysearch); `TestGranteeOnlyRevokesUntilTheKeyIsSettled` (test/simulation) |
 | [fix23-01](bug-fix23-01.md) | SECURITY | fixed | `TestBucketThatIsMergedAfterAWriteOffIsNotPublic` (internal/control) |
+| [fix25-02](bug-fix25-02.md) | SECURITY | fixed | `TestEditOfGranteeCopyKeepsRestrictionsOfSibling` (test/keysearch) |
 | [fix28-01](bug-fix28-01.md) | SECURITY | fixed | `TestSelfCopyThatNamesThePulledVersionHasItsOwnACL` (test/simulation) |
 | [fix29-01](bug-fix29-01.md) | SECURITY | fixed | `TestDeletesAndRevocationsOvertakeUrgentBodies` (internal/replication) |
 | [fix3-01](bug-fix3-01.md) | SECURITY | fixed | `TestEditRefusesASharedDate` (test/simulation) |
 | [fix32-01](bug-fix32-01.md) | SECURITY | fixed | `TestSuspendedSelfCopyDoesNotPublishWhatItPulls`, `TestVersionedSelfCopyFailsIfItsPullReplacesTheNullVersion` (test/simulation) |
 | [fix32-02](bug-fix32-02.md) | SECURITY | fixed | `TestSelfCopyThatRejectsTheUnpulledVersionHasItsOwnACL` (test/simulation) |
 | [fix34-01](bug-fix34-01.md) | SECURITY | fixed | `TestStandbyEnforcesUnpulledPendingRecordOnlyAfterBeingPrimary` (internal/shard) |
+| [fix34-02](bug-fix34-02.md) | SECURITY | fixed | `TestLaterPublicUploadDoesNotPublishRevokedContent` (test/simulation), `TestCeilingEndsWithTheBodyAndIsCollected` (internal/shard), the property `denial` of `TestSearch` (test/keysearch) |
 | [fix35-02](bug-fix35-02.md) | SECURITY | fixed | `TestSelfCopyOfANoncurrentNullVersionFailsOnlyIfItsPullReplacesIt` (test/simulation) |
+| [fix37-01](bug-fix37-01.md) | SECURITY | fixed | `TestSelfCopyOfANullVersionBeneathAMarkerFailsIfItsPullReplacesIt` (test/simulation) |
 | [fix8-01](bug-fix8-01.md) | SECURITY | fixed | `TestReplay` and `TestSearch/sibling-edits` (test/keysearch) |
 | [fix8-01-sibling-edit](bug-fix8-01-sibling-edit.md) | SECURITY | fixed | `TestBoundRevocationReachesUnshippedSelfCopy` (internal/shard), `TestReplay` (test/keysearch) |
 | [fix9-02](bug-fix9-02.md) | SECURITY | fixed | `TestReplay` and `TestSearch/sibling-grants` (test/keysearch) |
@@ -305,6 +317,8 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [s3-04](bug-s3-04.md) | SECURITY | fixed | `TestProtocol/LifecycleCannotBypassDenyOfAbortsOrVersions` (test/protocol) |
 | [storage-04](bug-storage-04.md) | SECURITY | fixed | `TestCompactErasesNamesThatNoDrainListed` (test/simulation) |
 | [storage-09](bug-storage-09.md) | SECURITY | fixed | `TestCompactLogPrunesTheBodyListOfAMissingSegment` (internal/storage/rowstore) |
+| [undo7-01](bug-undo7-01.md) | SECURITY | fixed | `TestPurgeDuringAnUndoLeavesNoObject` (test/simulation), `TestContentIsNotWrittenBackAfterItsPurge` (internal/shard) |
+| [undo7-02](bug-undo7-02.md) | SECURITY | fixed | `TestUndoRestoresTheNewestTagsOfBothClusters`, `TestUndoPublishesNothingThroughATag` (test/simulation) |
 | [units-02](bug-units-02.md) | SECURITY | fixed | `TestDelayedSelfCopyInheritsAStableRevocation` (internal/shard) |
 | [units-08](bug-units-08.md) | SECURITY | fixed | `TestReplay` (test/keysearch) |
 | [units-09](bug-units-09.md) | SECURITY | fixed | `TestReplay` (test/keysearch) |
@@ -328,7 +342,9 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [apps-05](bug-apps-05.md) | WRONG | fixed | `TestPartCopyAcceptsADateThatHolds`, `TestCompletionRefusesPartsOfTwoContentsUnderOneDate` (test/simulation) |
 | [apps-06](bug-apps-06.md) | WRONG | fixed | `TestOneClockOfABareQuorumDatesNoWrite` (test/simulation) |
 | [client5-01](bug-client5-01.md) | WRONG | fixed | `TestHeaderEditThatNamesTheCurrentVersionStaysBeneathUnshippedChanges` (test/simulation) |
+| [client6-01](bug-client6-01.md) | WRONG | fixed | `TestSelfCopyThatRestatesTheMetadataWaitsUntilItCanRestore` (test/simulation) |
 | [client6-04](bug-client6-04.md) | WRONG | fixed | `TestBatchDeletionThatAFailoverInterruptsAnswers500`, `TestBatchDeletionContinuesAfterASwitchover` (test/simulation) |
+| [client6-06](bug-client6-06.md) | WRONG | fixed | `TestTimeEditOfRcloneKeepsTheChecksumOfAnUnshippedUpload` (test/simulation); `TestSearch/digests` (test/keysearch) |
 | [clients-01](bug-clients-01.md) | WRONG | fixed | `TestNewProxySendsNothingToTheStandby` (internal/deploy) |
 | [clients-08](bug-clients-08.md) | WRONG | fixed | `TestCompletionComparesAReplacedPartByItsETag` (internal/gateway) |
 | [clients-09](bug-clients-09.md) | WRONG | fixed | `TestPartCopyRefusesTheDateOfAnUnshippedUpload`, `TestEditRefusesTheDateOfAnUnshippedUpload` (test/simulation) |
@@ -348,6 +364,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [fix35-01](bug-fix35-01.md) | WRONG | fixed | `TestHeaderEditThatRemovesExpiresStaysBeneathAnUnshippedUpload` (test/simulation) |
 | [fix4-02](bug-fix4-02.md) | WRONG | fixed | `TestPurgesMoveADateAtMostOneSecondAhead` (internal/shard) |
 | [fix6-03](bug-fix6-03.md) | WRONG | fixed | `TestSettledKeyDoesNotHideASimilarKeyOfAnotherBucket` (internal/replication) |
+| [force7-01](bug-force7-01.md) | WRONG | fixed | `TestNodeOnAnEmptyOrRestoredDiskDoesNotResumeTheReplacedControlGroup`, `TestRestartedControlGroupServesOnceEveryNodeOfAnEmptyStandbyAnswers` (test/simulation) |
 | [forced-empty](bug-forced-empty.md) | WRONG | fixed | `TestEmptyClusterCannotBeForced` (test/simulation) |
 | [forced-retired](bug-forced-retired.md) | WRONG | fixed | `TestClusterThatARebuildRetiredCannotBeForced`, `TestClusterWithSparesIsForcedOnceTheyAreConfirmedAsUnused` (test/simulation) |
 | [hist-04](bug-hist-04.md) | WRONG | fixed | `TestSelfCopyInTransitLabelsNoOtherVersion` (test/simulation) |
@@ -366,6 +383,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [operator-05](bug-operator-05.md) | WRONG | fixed | `TestLeavingNodeCannotBeAdded` (internal/control/coordinator) |
 | [operator-10](bug-operator-10.md) | WRONG | fixed | `TestVerifyComparesOpenUploads` (internal/admin) |
 | [ops-05](bug-ops-05.md) | WRONG | fixed | `TestDrainReportShowsAnEpochThatTheWinningGroupNeverKnew` (test/simulation) |
+| [ops-07-all-empty](bug-ops-07-all-empty.md) | WRONG | fixed | `TestEmptyInitialNodesServeNoEmptyStoreWhileAddedNodesAreDown`, `TestEmptyNodesStartADeploymentOnlyOnCommand`, `TestEveryCopyOfTheBootstrapTokenEndsWithTheFirstStart` (test/simulation) |
 | [ops-07-empty-start](bug-ops-07-empty-start.md) | WRONG | fixed | `TestEmptyVotersThatStartFirstServeNoEmptyStore`, `TestEmptyDataDirectoriesDoNotAttachUsedPackDisks` (test/simulation) |
 | [ops-08](bug-ops-08.md) | WRONG | fixed | `TestControlRecoveryNeedsAMajorityOfTheStandby` (test/simulation) |
 | [record-19](bug-record-19.md) | WRONG | fixed | `TestDateOfUndrainedEpochNeverValidatesAtAnyClockOffset` (internal/shard) |
@@ -380,20 +398,27 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [recovery-01](bug-recovery-01.md) | WRONG | fixed | `TestForcedFailoverKeepsTheWatermarks` (internal/control/coordinator) |
 | [recovery-01-survivor](bug-recovery-01-survivor.md) | WRONG | fixed | `TestClusterForcedFromABackupGetsTheShippedObjectsAgain` (test/simulation) |
 | [recovery-08](bug-recovery-08.md) | WRONG | fixed | `TestRestoreFromBackupReportsNoAppliedUploadAsSuperseded` (test/simulation) |
+| [restore7-03](bug-restore7-03.md) | WRONG | fixed | `TestEmptyReplicasOfAWholeShardDoNotResumeTheReplacedControlGroup` (test/simulation) |
+| [restore7-04](bug-restore7-04.md) | WRONG | fixed | `TestStatusNamesTheRecoveryIfRestoredVotersOfAForcedClusterStartFirst` (test/simulation) |
 | [restored-date](bug-restored-date.md) | WRONG | fixed | `TestStableVersionUpdateKeepsADateThatIsAhead` (internal/shard) |
 | [retention-04](bug-retention-04.md) | WRONG | fixed | `TestAnswerRetainsOnlyTheOfferedObject` (internal/shard) |
 | [retention-05](bug-retention-05.md) | WRONG | fixed | `TestOverwrittenContentShipsWithItsLastMetadata` (internal/replication) |
 | [retention-07](bug-retention-07.md) | WRONG | fixed | `TestAnswerRetainsOnlyTheOfferedObject` (internal/shard) |
 | [review-04](bug-review-04.md) | WRONG | fixed | `TestCompletionMayEchoEveryListedPart` (internal/s3) |
 | [review-05](bug-review-05.md) | WRONG | fixed | `TestCreateBucketBesideDeleteBucketIsNeverNotFound` (test/simulation) |
+| [sole-voter-read](bug-sole-voter-read.md) | WRONG | fixed | `TestSoleVoterReadsItsLastWriteAfterARestart` (internal/multiraft) |
 | [split-edit](bug-split-edit.md) | WRONG | fixed | `TestSeededForcedFailoverPastUnknownEpochs` (test/simulation) |
+| [strict7-01](bug-strict7-01.md) | WRONG | fixed | `TestDeposedLeaderReportsNoStaleRecordAsSettled` (internal/replication) |
+| [strict7-02](bug-strict7-02.md) | WRONG | fixed | `TestEditInAStrictBucketNamesNoStaleVersion` (test/simulation) |
 | [tools-01](bug-tools-01.md) | WRONG | fixed | `TestRestoreFromARestoredPeerKeepsCollectedDeletes` (test/simulation), `TestRestoreFromARebuiltPeerKeepsCollectedDeletes` (test/operation) |
 | [units-03](bug-units-03.md) | WRONG | fixed | `TestReplay` (test/keysearch) |
 | [units-05](bug-units-05.md) | WRONG | fixed | `TestReplay` (test/keysearch) |
 | [units-12](bug-units-12.md) | WRONG | fixed | `TestReplay` (test/keysearch) |
 | [units-13](bug-units-13.md) | WRONG | fixed | `TestReplay` (test/keysearch) |
+| [unknown-subresource](bug-unknown-subresource.md) | WRONG | fixed | `TestEveryOperationOfTheS3ModelIsServedOrRefused`, `TestOperationThatIsNewerThanTheModelIsRefusedByItsID` (internal/s3) |
 | [23.8](bug-23.8.md) | CRASH | fixed | `TestIncompleteRequestsAreBounded` (internal/network/transport) |
 | [earlier-01](bug-earlier-01.md) | CRASH | fixed | `TestAdmittedWritesLeaveRoomForTheirFlush` (internal/storage/rowstore) |
+| [expect-panic](bug-expect-panic.md) | CRASH | fixed | `TestPanicOfAnyCallbackFailsOnlyItsRequest` (internal/s3) |
 | [fix23-03](bug-fix23-03.md) | CRASH | fixed | `TestClusterVersionDoesNotRisePastARunningMember` (internal/control/controlrpc) |
 | [guards-02](bug-guards-02.md) | CRASH | fixed | `TestProtocol/FormExpansionIsBounded` (test/protocol) |
 | [lead5-04](bug-lead5-04.md) | CRASH | fixed | `TestClusterVersionDoesNotRisePastARunningMember` (internal/control/controlrpc) |
@@ -424,11 +449,13 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [client3-01](bug-client3-01.md) | HANG | fixed | `TestMergeOfAnEditedKeyReadsFewVersions` and `TestSettledChangesEqualAFullSettlement` (internal/shard) |
 | [client4-01](bug-client4-01.md) | HANG | fixed | `TestDistantClusterIsFollowed`, `TestReplacedProcessFollowsADistantCluster`, `TestBuiltInChecksResumeOnceANodeIsFast` (internal/deploy) |
 | [client4-04](bug-client4-04.md) | HANG | fixed | `TestHeldRequestsAreReleasedGradually` (internal/deploy) |
+| [client4-04-saturated](bug-client4-04-saturated.md) | HANG | fixed | `TestNodeWithSaturatedHandshakesStaysUp` (internal/deploy) |
 | [core-02](bug-core-02.md) | HANG | fixed | `TestUploadListingContinuesWithinOneKey` (internal/gateway) |
 | [drain-04](bug-drain-04.md) | HANG | fixed | `TestVersionThatKeepsBeingReplacedShips` (internal/replication) |
 | [drain-06](bug-drain-06.md) | HANG | fixed | `TestWaitingTransfersRenewTheirStagedBlobs` (internal/replication) |
 | [drain-K21](bug-drain-K21.md) | HANG | fixed | `TestLostBodyDoesNotBlockTheDeletionOfAnotherBucket` (test/simulation) |
 | [drain-K21-forced](bug-drain-K21-forced.md) | HANG | fixed | `TestLostBodyInACompleteCopyBlocksOnlyItsOwnKey`, `TestLostBodyDoesNotKeepAnotherBucketRevived` (test/simulation) |
+| [drain-K21-versioned](bug-drain-K21-versioned.md) | HANG | fixed | `TestLostBodyInACompleteCopyDoesNotBlockVersionedExpiry`, `TestContentThatALostBodyReplacesCanBeRestored` (test/simulation) |
 | [earlier-02](bug-earlier-02.md) | HANG | fixed | `TestRefusalEndsReplicationCallOfUnknownOutcome` (internal/shard/shardrpc) |
 | [earlier-04](bug-earlier-04.md) | HANG | fixed | `TestMovingTheLeadersReplicaDoesNotStallWrites` (internal/multiraft) |
 | [fencing-05](bug-fencing-05.md) | HANG | fixed | `TestRestartDoesNotRepeatTheFailoverHoldDown` (internal/control/coordinator) |
@@ -446,14 +473,19 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [fix2-03](bug-fix2-03.md) | HANG | fixed | `TestIdleShardReturnsOneNodeShortAfterGracefulStops`, `TestRollbackAfterGracefulStopsWaitsForTheOtherHolder`, `TestWatermarkExposesTheBackupOfAGracefullyStoppedReplica` (internal/multiraft) |
 | [fix20-01](bug-fix20-01.md) | HANG | fixed | `TestRepeatedEditsOfOldVersionAddOneSnapshotPerRegister` (internal/shard) |
 | [fix20-03](bug-fix20-03.md) | HANG | fixed | `TestMergeReadsReplacementOfCopiedNullVersion` (internal/shard) |
+| [fix20-03-unshipped](bug-fix20-03-unshipped.md) | HANG | fixed | `TestCopiedNullVersionStaysUntilItsKeyIsSettled` (test/simulation) |
 | [fix22-01](bug-fix22-01.md) | HANG | fixed | `TestVoterThatIsMarkedSlowIsExcludedOnlyWhileItLags` (internal/multiraft) |
 | [fix3-02](bug-fix3-02.md) | HANG | fixed | `TestInlineVersionReplacedWithinRoundTripShips` (internal/replication) |
 | [fix3-03](bug-fix3-03.md) | HANG | fixed | `TestReplacedVersionShipsWhileEpochIsUndrained` (internal/replication) |
+| [fix31-02](bug-fix31-02.md) | HANG | fixed | `TestUrgentBodyShipsWhileSmallUploadsOverloadTheLink` (internal/replication), `TestLinkSharesBytesWhateverTheMessageSizes` (internal/scheduler) |
 | [fix32-03](bug-fix32-03.md) | HANG | fixed | `TestReplicaOfARestoredShardIsCreatedWithoutAPacedFlush` (internal/multiraft) |
 | [fix36-01](bug-fix36-01.md) | HANG | fixed | `TestRemovalThatEmptiesAKeyDoesNotHoldACopy`, `TestRemovalHoldsACopyOfAKeyThatKeepsTwoVersions` (internal/replication) |
+| [fix36-02](bug-fix36-02.md) | HANG | fixed | `TestOlderVersionShipsWhileTheNullVersionIsRemovedAndUploaded`, `TestOlderVersionShipsWhileTheCurrentVersionIsRemovedAndUploaded` (internal/replication) |
 | [fix7-01](bug-fix7-01.md) | HANG | fixed | `TestMergeKeepsANodeWhoseSuccessorWasRemoved` (internal/control) |
 | [fix8-02](bug-fix8-02.md) | HANG | fixed | `TestRemovedSiblingsAddNoRowsForCopiesOfThePeer` (internal/shard) |
+| [fix8-02-local-copies](bug-fix8-02-local-copies.md) | HANG | fixed | `TestRemovedSiblingsAddBoundedRowsForLocalCopies` (internal/shard); `TestUnsettledKeyAdmitsALimitedNumberOfSelfCopies` (test/simulation) |
 | [fix9-01](bug-fix9-01.md) | HANG | fixed | `TestMergeOfTwoRemovalsKeepsThreeFailureDomains` (internal/control) |
+| [force7-02](bug-force7-02.md) | HANG | fixed | `TestStatusNamesAWorkingCommandIfTwoVotersStayDownAfterAPowerLoss`, `TestStatusNamesTheRecoveryIfAnEmptyVoterOfAForcedClusterReachesTheOldGroupFirst` (test/simulation) |
 | [haproxy](bug-haproxy.md) | HANG | fixed | `TestIdleClientsDoNotBlockOthers` (internal/deploy) |
 | [hist-01](bug-hist-01.md) | HANG | fixed | `TestVersionsOfAnEditedKeyDrainWhileTheKeyIsWritten` (internal/replication), for the cause |
 | [hist-02](bug-hist-02.md) | HANG | fixed | `TestVersionsOfAnEditedKeyDrainWhileTheKeyIsWritten` (internal/replication) |
@@ -478,6 +510,8 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [storage-K01-crash](bug-storage-K01-crash.md) | HANG | fixed | `TestShardRecoversFromOneIntactCopyOfAnEntryWrittenDirectlyBeforeACrash` (internal/multiraft) |
 | [tools-02](bug-tools-02.md) | HANG | fixed | `TestNodeRemovalKeepsThreeFailureDomainsWithAPackDisk` (test/simulation) |
 | [units-01](bug-units-01.md) | HANG | fixed | `TestWaitingVersionsLeaveSlotsForOtherKeys` (internal/replication) |
+| [units-06](bug-units-06.md) | HANG | fixed | `TestSelfCopyThatKeepsBeingReplacedShipsDuringADrain` (internal/replication); `TestPullEndsTheRefusalsOfItsKey` (test/simulation) |
+| [votes7-01](bug-votes7-01.md) | HANG | fixed | `TestStatusNamesTheForcedFailoverIfTheWitnessStoppedTogetherWithACluster` and that seed (test/simulation) |
 | [21.9](bug-21.9.md) | PROMISE | fixed | `TestCompactSparesSteadyDownloadOfReplacedObject` (test/simulation) |
 | [C-3-new-bucket](bug-C-3-new-bucket.md) | PROMISE | fixed | `TestBucketCreatedDuringAnOutageExpiresAndCanBeDeleted` (test/simulation) |
 | [apps-01](bug-apps-01.md) | PROMISE | fixed | `TestLargeHeldWriteIsDelivered` (internal/deploy), `TestHeldWriteNeedsAnOpenConnection` (test/simulation) |
@@ -514,6 +548,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [dev-disks](bug-dev-disks.md) | PROMISE | fixed | `TestDevClusterStartsWithFormattedPackDisks` (test/scenario) |
 | [earlier-03](bug-earlier-03.md) | PROMISE | fixed | `TestDrainReportWaitsForAStalledShard`, `TestRestoreWaitsForAStalledShard` (test/simulation) |
 | [fix12-03](bug-fix12-03.md) | PROMISE | fixed | `TestNodeWithoutSpaceForItsConfigurationCountsAsDown/upload` (test/simulation) |
+| [fix15-02](bug-fix15-02.md) | PROMISE | fixed | `TestACLEditsOfAnUnsettledKeyKeepRecordSize` (internal/shard); `TestAlternatingBoundAndGranteeEditsAreLimited` (test/simulation) |
 | [fix16-02](bug-fix16-02.md) | PROMISE | fixed | `TestUploadLimitFollowsTheFullestReplica` (test/simulation) |
 | [fix21-01](bug-fix21-01.md) | PROMISE | fixed | `TestVersionOfAnOutageValidatesAfterTheDrain` (test/simulation), `TestLatestDateOfAnEpochExcludesLaterEpochs` (internal/shard) |
 | [fix21-03](bug-fix21-03.md) | PROMISE | fixed | `TestTagEditKeepsTheDateIfAFarDateMergesAfterASecondFailover` (internal/shard) |

@@ -5,6 +5,7 @@
 - Found by: a review of the fix for core-03
 - Test: `TestShareOfNullVersionDoesNotPublishDrainedContent`, `TestSelfCopyDoesNotRestateGrantsThatTheDrainHasJustReplaced`, `TestShareAfterTheWindowDetectsDrainedContentByItsETag` (test/simulation)
 - Cost: none
+- Known issue: An ACL edit with `versionId=null`, or a self-copy that states grants, takes effect if it arrives over two minutes after the drain replaced what its client had read. Share with `If-Match` and the ETag, or use a strict bucket.
 - Remainder: An ACL edit with `versionId=null`, or a self-copy that states grants, takes effect if it arrives over two minutes after the drain replaced what its client had read. Share with `If-Match` and the ETag.
 
 The request is the same, byte for byte, as that of a client which read the key after the drain and means to share it. So the store cannot refuse one without the other.

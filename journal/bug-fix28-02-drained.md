@@ -5,6 +5,7 @@
 - Found by: an independent test of the fix for client5-01
 - Test: `TestHeaderEditThatNamesItsVersionStaysBeneathADrainedUpload`, `TestHeaderEditAfterTheWindowLeavesTheDrainedUploadRecoverable` (test/simulation)
 - Cost: none
+- Known issue: A self-copy that names its version restores it if it arrives over two minutes after the drain covered that version. The drained upload remains as a noncurrent version.
 - Remainder: A self-copy that names its version restores it if it arrives over two minutes after the drain covered that version. The drained upload remains as a noncurrent version.
 
 Over a link of 4 MB/s, mc did this to 3 of 68 keys. Its HEAD returned the old version while the pull was still running, and the pull ended before the copy.

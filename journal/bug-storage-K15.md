@@ -1,10 +1,11 @@
 # storage-K15: retained copies can fill the standby and stall replication
 
 - Class: HANG
-- State: fixed as far as the disks allow: it is a full disk, which is reported in advance
+- State: limit of full disks, which is reported in advance
 - Found by: an independent test of storage
 - Test: `TestSupersededCopiesAreReportedBeforeTheyFillTheDisks`, `TestDisksFullOfSupersededCopiesLoseNothingAndNameTheRemedy`, `TestHeldCopiesLeaveRoomForLiveObjects` (test/simulation)
 - Cost: none
+- Known issue: Superseded uploads never expire early. If they fill the old primary's disks, new objects do not ship to it until you add space or shorten `settings --retention`. `CopiesFillDisks` warns first.
 
 A cluster with disks of 256 MiB had 120 MiB of unshipped objects, which the new primary overwrote. After the drain, some of the new contents did not ship until the retention was shortened.
 

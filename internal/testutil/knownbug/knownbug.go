@@ -13,7 +13,7 @@ type TestingT interface {
 func ExpectFailure(t TestingT, id string, violation error) {
 	t.Helper()
 	if violation == nil {
-		t.Fatalf("known bug %s did not occur: assert the correct behaviour instead, and remove the bug from README.md", id)
+		t.Fatalf("known bug %s did not occur: assert the correct behaviour instead, and remove the bug from docs/known-issues.md", id)
 		return
 	}
 	t.Skipf("expected failure, known bug %s: %v", id, violation)

@@ -11,4 +11,4 @@
 The request is the same, byte for byte, as that of a client which read the key after the drain and means to share it. So the store cannot refuse one without the other.
 A share with `If-Match` and the ETag gets 412. S3 has no condition on an ACL that a self-copy could use.
 
-**Mitigation.** That argument holds only for a request of any age. For two minutes after the merge, the share gets 412 and the self-copy leaves the ACL alone. See [replaced state](replaced-state.md).
+**Mitigation.** That argument holds only for a request of any age. For two minutes after the merge, the share gets 412 and the self-copy adds no grant. See [replaced state](replaced-state.md).

@@ -34,11 +34,11 @@ The key search has the spaces `resets` and `digests`, and checks after every ste
 `TestHeaderEditsStayBeneathUnshippedChanges` runs s3cmd, rclone and mc through an outage of real processes.
 
 A longer search found that a self-copy with a public ACL got 200 and left its object private, if it followed a reset and any merge of the key. The merge had counted
-`ResetGrants` as replaced, although the drain had left them. It cannot always tell, so that copy now gets 412.
+`ResetGrants` as replaced, although the drain had left them. It cannot always tell. A 412 for that copy refused an owner's ordinary header edit, so it gets the [intersection](replaced-state.md) like any other.
 
 ## What remains
 
 - `IsContentHeader` is a list of names. A digest under another name, and `Content-Type`, still reach content that drains in, unless the copy has a condition.
-- If a second private self-copy follows the merge, `ResetGrants` is gone. For two minutes, a self-copy that states those grants then leaves the object private.
+- For two minutes after a merge beneath a reset, a self-copy that states the removed grants leaves the object private, even if the drain had left them.
 - A forced failover may have missed that versioning was enabled, so until its drain every bucket is treated as versioned.
 - If a second failover falls between s3cmd's two requests and the copy has not shipped, the second is an ordinary ACL edit.

@@ -28,12 +28,16 @@ The effect on a whole drain was not measured.
 
 **Corrections to the first design.**
 
-- "A self-copy that restates the replaced grants leaves the ACL alone" is unsafe if the drain *added* a grant. A user who sees the new public ACL and restricts the object to the earlier grantee would get 200, and the object would stay public. That copy gets 412.
+- "A self-copy that restates the replaced grants leaves the ACL alone" is unsafe if the drain *added* a grant. A user who sees the new public ACL and restricts the object to the earlier grantee would get 200, and the object would stay public. That copy writes the intersection of the two ACLs.
+- It first got 412 instead, as did a copy with the replaced grants above an earlier private copy. That failed about 20 requests in each drain of `bench failback`. The checkers had been taught to accept the 412, so only the count of failed requests showed it.
 - "Only requests without an ETag condition are checked" would undo a drained revocation, which changes no ETag. The grants are checked against every earlier state with the same MD5.
 - A condition on the source proves nothing about the current version, so it does not exempt a copy that names a covered one.
 - mc and rclone compute their ranges from the size that they read. After the drain of a longer upload, their copy would truncate it, so the row keeps a hash of the size too.
 - A merge stores a version without its key edits and then derives them again. Comparing each store with the previous one would record grants that no reader saw.
 - A strict bucket skips the check. It gave no stale answer, and ignoring a grant would break its linearizability.
+
+**The intersection.** It gives nobody more than the request states, or than the object gave just before, so it is safe whichever state the client read. Grants are compared by grantee: a group does not stand for its members.
+If it equals the current ACL, the copy does not write the register. Its cost is that a deliberate share by a self-copy, with exactly the replaced grants, gets 200 and does not share. PutObjectAcl does.
 
 **A needless refusal.** If s3cmd's copy has made the object private, any change that then drains into that row gives its ACL document 412, even one that kept the grants. The merged row does not show which it was. The object stays private.
 

@@ -164,17 +164,24 @@ func (w *Write) checkRestatedState(requested *object.Record, changes *recentChan
 	if !isConditional && (changes.hasReplacedHeader(requested.Headers.Values) || (w.Operation == OperationPut && changes.isReplacedSize(requested.Content.Size))) {
 		return StatusStateReplaced
 	}
-	if !changes.isReplacedGrants(requested.ACL.Grants, isConditional) {
-		return StatusApplied
+	if changes.isReplacedGrants(requested.ACL.Grants, isConditional) {
+		w.intersectGrants(&requested.ACL, target)
 	}
-	if !target.ACL.Grants.IsSubsetOf(requested.ACL.Grants, target.Content.Owner) {
-		return StatusStateReplaced // It may as well be a revocation, which must not be ignored.
-	}
-	if len(target.ACL.ResetGrants) > 0 {
-		return StatusStateReplaced // A self-copy removed those grants, and the drain may have left them, so w may be a deliberate share.
-	}
-	requested.ACL.Grants, w.Registers = slices.Clone(target.ACL.Grants), w.Registers&^object.ACLRegister
 	return StatusApplied
+}
+
+// intersectGrants limits acl, which the self-copy w states, to the grants of target. No replaced grant then returns, and a
+// revocation still applies. If w revokes nothing it does not write the ACL, so that it cannot undo an unshipped revocation.
+func (w *Write) intersectGrants(acl *object.ACL, target *object.Record) {
+	if target.ACL.Grants.IsSubsetOf(acl.Grants, target.Content.Owner) {
+		acl.Grants, w.Registers = slices.Clone(target.ACL.Grants), w.Registers&^object.ACLRegister
+		return
+	}
+	acl.Grants = object.IntersectGrants(acl.Grants, target.ACL.Grants)
+	if acl.Delegation != nil { // A cancellation derives the grants from Kept.
+		acl.Delegation = new(*acl.Delegation)
+		acl.Delegation.Kept = object.IntersectGrants(acl.Delegation.Kept, acl.Grants)
+	}
 }
 
 // isReplacedGrants reports whether grants are those of a replaced state, and not those of the target.

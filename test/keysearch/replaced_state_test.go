@@ -63,8 +63,8 @@ func (c *checker) mayRestateReplacedGrants(w *committedWrite) bool {
 func (c *checker) mayRefuseReplacedGrants(w *committedWrite) bool {
 	hasWrite := func(matches func(*committedWrite) bool) bool { return slices.ContainsFunc(c.writes, matches) }
 	switch {
-	case w.action == actionCopy: // It would also revoke.
-		return c.mayRestateReplacedGrants(w) && w.found.acl&^w.acl != 0
+	case w.action == actionCopy:
+		return false
 	case w.namedID == object.NullVersionID:
 		isGranting := w.action == actionSetTags || (w.action == actionSetACL && w.acl != aclPrivate)
 		return isGranting && !w.isBound && w.found.body != 0 && c.writes[w.found.body-1].site != w.site && c.replaced[w.site].hasMerged
@@ -75,14 +75,21 @@ func (c *checker) mayRefuseReplacedGrants(w *committedWrite) bool {
 	return w.isDocument && w.acl != aclPrivate && c.replaced[w.site].wasShown[w.acl] && followsCopy && followsPeer && c.replaced[w.site].hasReceived
 }
 
-// describeCommittedCopy sets w.losesGrants from the version that w has written. It requires that for the grants that were replaced last.
+// describeCommittedCopy limits w to the grants that it found, if the version that it has written shows
+// exactly that intersection. It requires the intersection for the grants that were replaced last.
 func (e *execution) describeCommittedCopy(w *committedWrite) {
 	if w.action != actionCopy || !e.mayRestateReplacedGrants(w) {
 		return
 	}
 	written := e.readVersions(w.site).getVersion(w.addedID)
-	w.losesGrants = written.acl == w.found.acl && w.found.acl&^w.acl == 0
-	if !w.losesGrants && !w.isBound && w.acl == e.replaced[w.site].latest {
+	switch intersection := w.acl & w.found.acl; {
+	case written.acl == intersection && intersection == w.found.acl:
+		w.losesGrants = true
+	case written.acl == intersection: // It revokes the other grants, as if it had stated the intersection.
+		w.step = new(*w.step)
+		w.acl = intersection
+		e.describeUnsettledWrite(w)
+	case !w.isBound && w.acl == e.replaced[w.site].latest:
 		e.reportViolation(propertyPrivacy, "%s has restated the grants that the drain had just replaced in %v", w.name, w.found)
 	}
 }

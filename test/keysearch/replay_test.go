@@ -16,6 +16,7 @@ var removedVersionSteps = strings.Repeat("put-public delete@1 ", 32)
 
 // regressions holds counterexamples of earlier logic. Most lie beyond the default bounds.
 var regressions = map[string]string{
+	"a self-copy restates replaced grants and revokes the drained ones":   "put-guest | set-public failover collect copy-guest copy-guest",
 	"a self-copy restates the grants that its drain has revoked":          "put-public | set-private failover collect copy-public",
 	"a self-copy publishes the upload that has just drained":              "enable put-public | put-private failover collect copy-public",
 	"a self-copy publishes the upload that follows a removal":             "enable put-public | delete@1 put-private failover collect copy-public",

@@ -72,8 +72,7 @@ func (w *committedWrite) restatesDigest() bool { return w.copiesDigest && w.foun
 func (c *checker) mayRefuse(w *committedWrite, response *s3client.Response, canPull bool) bool {
 	if response.Header.StatusCode() == http.StatusPreconditionFailed { // The drain may just have replaced the restated grants.
 		isPeerWrite := func(other *committedWrite) bool { return other.site != w.site && other.label > c.cuts[0] }
-		sharesResetObject := w.restatesReset() || (w.action == actionCopy && w.acl != aclPrivate && w.found.hasResetGrants)
-		return c.mayRefuseReplacedGrants(w) || (sharesResetObject && slices.ContainsFunc(c.writes, isPeerWrite))
+		return c.mayRefuseReplacedGrants(w) || (w.restatesReset() && slices.ContainsFunc(c.writes, isPeerWrite))
 	}
 	isSettledByPull := canPull && string(response.Header.Peek(pulledHeader)) != "incomplete" && !c.hasSkippedEpoch
 	switch {

@@ -172,15 +172,47 @@ func TestSelfCopyDoesNotRestateTheGrantsOfAVersionThatTheDrainHasJustRemoved(t *
 }
 
 // Leaving the ACL alone would acknowledge a revocation without applying it.
-func TestSelfCopyWithReplacedGrantsFailsIfItWouldAlsoRevoke(t *testing.T) {
-	runVersionTest(t, func(f versionFixture) {
-		_, guestID := f.createUser("guest")
-		guestGrant := s3client.Header{Name: "x-amz-grant-read", Value: "id=" + string(guestID)}
-		f.sendPut("photo", "", []byte("seen"), guestGrant)
-		f.drainChanges(func() { f.sendPut("photo", "acl=", nil, publicACLHeader) })
-		f.requirePreconditionFailure(s3client.Request{Key: "photo", Headers: makeSelfCopyHeaders("photo", "", guestGrant)})
-		f.sendPut("photo", "acl=", nil, guestGrant)
+func TestSelfCopyWithReplacedGrantsKeepsOnlyThoseOfTheCurrentACL(t *testing.T) {
+	runInEachVersioning(t, func(f versionFixture, _ control.VersioningStatus) {
+		_, keptID := f.createUser("kept")
+		_, revokedID := f.createUser("revoked")
+		replacedGrants := s3client.Header{Name: "x-amz-grant-read", Value: "id=" + string(keptID) + ",id=" + string(revokedID)}
+		drainedGrants := s3client.Header{Name: "x-amz-grant-read", Value: "id=" + string(keptID) + ",uri=http://acs.amazonaws.com/groups/global/AllUsers"}
+		keys := []string{"edited", "overwritten", "video"}
+		for _, key := range keys {
+			f.sendPut(key, "", []byte(twoPartBody), replacedGrants)
+		}
+		f.drainChanges(func() {
+			f.sendPut("edited", "acl=", nil, drainedGrants)
+			f.sendPut("overwritten", "", []byte("unshipped"), drainedGrants)
+			f.sendPut("video", "acl=", nil, drainedGrants)
+		})
+		f.startMultipartCopy("video", noCacheHeader, replacedGrants).copyBothParts("").requireCompletionStatus(http.StatusOK)
+		for range 2 { // A client repeats a request whose response it has lost.
+			for _, key := range keys[:2] {
+				f.sendPut(key, "", nil, makeSelfCopyHeaders(key, "", replacedGrants, noCacheHeader)...)
+			}
+		}
+		for _, key := range keys {
+			f.requireReplicatedStatus(key, http.StatusForbidden)
+			f.requireHeader(key, noCacheHeader)
+			document := string(f.requireStatus(topology.ClusterB, s3client.Request{Method: http.MethodGet, Key: key, Query: "acl="}, http.StatusOK, "the read").Body)
+			if !strings.Contains(document, string(keptID)) || strings.Contains(document, string(revokedID)) {
+				f.t.Errorf("the ACL of %s is %s, expected a grant to %s and none to %s", key, document, keptID, revokedID)
+			}
+		}
+	})
+}
+
+func TestSelfCopyWithReplacedGrantsSucceedsAfterAPrivateOne(t *testing.T) {
+	runInEachVersioning(t, func(f versionFixture, _ control.VersioningStatus) {
+		f.sendPut("photo", "", []byte("seen"), publicACLHeader)
+		f.runFailback(func(topology.Site) { f.putResource("photo", "", "unshipped") }, func(topology.Site) {
+			f.sendPut("photo", "", nil, makeSelfCopyHeaders("photo", "")...)
+		})
+		f.sendPut("photo", "", nil, makeSelfCopyHeaders("photo", "", publicACLHeader, noCacheHeader)...)
 		f.requireReplicatedStatus("photo", http.StatusForbidden)
+		f.requireHeader("photo", noCacheHeader)
 	})
 }
 

@@ -116,7 +116,6 @@ func (c *keyChecker) checkKey(key uint32, recorded view, indexes []uint32) {
 	c.collectCommits()
 	c.checkRealTimeOrder()
 	c.checkSelfCopies()
-	c.checkRefusedSelfCopies()
 	c.checkAbsentKeyEdits()
 	c.checkFinalState()
 	if c.options.CheckDates {

@@ -17,6 +17,8 @@ type commit struct {
 	// operation is the acknowledged write or, if isRevealed, the first read to end that saw the version.
 	operation  *Operation
 	isRevealed bool
+	// isACLObserved says that a read has shown the ACL in values. See mayBeIntersected.
+	isACLObserved bool
 	// content is the content version that the edit found or, if isRevealed, that a read first showed with it.
 	// The commit applies only to that content if isBound, and possibly so if mayBeBound.
 	content             Version
@@ -95,6 +97,8 @@ func (c *keyChecker) attributeRead(read *Operation) {
 		source := &c.commits[position]
 		if source.isRevealed {
 			source.recordObservation(read, index)
+		} else if index == ACLIndex && read.Observed.Has(register) && !c.showsEarlyRevocation(read, source) {
+			c.recordObservedACL(source, read.Values[index])
 		}
 		if !source.registers.Has(register) || source.isDelete() || !source.isRevealed && source.operation.Start > read.End ||
 			read.Observed.Has(register) && read.Values[index] != source.values[index] && (index != ACLIndex || !c.showsEarlyRevocation(read, source)) {
@@ -125,17 +129,20 @@ func (c *commit) recordObservation(read *Operation, index int) {
 	}
 }
 
-// canBe reports whether write can be the request behind a revealed commit.
-func (c *commit) canBe(write *Operation) bool {
-	for index, value := range c.values {
-		if c.known.Has(1<<index) && write.Values[index] != value {
+// canExplainCommit reports whether write can be the request behind a revealed commit.
+func (c *keyChecker) canExplainCommit(write *Operation, revealed *commit) bool {
+	for index, value := range revealed.values {
+		if !revealed.known.Has(1<<index) || write.Values[index] == value {
+			continue
+		}
+		if index != ACLIndex || value != PrivateACL || !c.mayRestateReplacedGrants(write) {
 			return false
 		}
 	}
-	if write.Kind.IsBound() && !c.mayBeBound {
+	if write.Kind.IsBound() && !revealed.mayBeBound {
 		return false
 	}
-	return !write.Kind.IsDelete() && c.registers&^write.Kind.GetWrittenRegisters() == 0 && write.Start <= c.operation.End
+	return !write.Kind.IsDelete() && revealed.registers&^write.Kind.GetWrittenRegisters() == 0 && write.Start <= revealed.operation.End
 }
 
 // matchRevealedCommits gives each revealed commit its own write of unknown
@@ -147,7 +154,7 @@ func (c *keyChecker) matchRevealedCommits() {
 	var assign func(*commit) bool
 	assign = func(revealed *commit) bool {
 		for index, write := range c.unknown {
-			if !visited[index] && revealed.canBe(write) {
+			if !visited[index] && c.canExplainCommit(write, revealed) {
 				visited[index] = true
 				if assigned[index] == nil || assign(assigned[index]) {
 					assigned[index] = revealed
@@ -160,12 +167,12 @@ func (c *keyChecker) matchRevealedCommits() {
 	for index := range c.commits {
 		revealed := &c.commits[index]
 		if revealed.isRevealed {
-			revealed.mayBeBound = slices.ContainsFunc(c.unknown, func(write *Operation) bool { return write.Kind.IsBound() && revealed.canBe(write) })
+			revealed.mayBeBound = slices.ContainsFunc(c.unknown, func(write *Operation) bool { return write.Kind.IsBound() && c.canExplainCommit(write, revealed) })
 		}
 		if clear(visited); !revealed.isRevealed || assign(revealed) {
 			continue
 		}
-		if refusedIndex := slices.IndexFunc(c.refused, revealed.canBe); refusedIndex >= 0 {
+		if refusedIndex := slices.IndexFunc(c.refused, func(write *Operation) bool { return c.canExplainCommit(write, revealed) }); refusedIndex >= 0 {
 			c.addViolation(RuleProvenance, "version %v in %v can come only from a refused write, such as %v", revealed.version, revealed.operation, c.refused[refusedIndex])
 		} else {
 			c.addViolation(RuleProvenance, "no write accounts for version %v in %v", revealed.version, revealed.operation)

@@ -25,6 +25,8 @@ type modelState struct {
 	known     object.Registers
 	values    Values
 	isDeleted bool // By a write of this epoch.
+	// mayBePrivate says that a self-copy may have written PrivateACL instead of the ACL in values. The next read decides.
+	mayBePrivate bool
 }
 
 func (s modelState) isAbsent() bool {
@@ -42,6 +44,12 @@ func (s modelState) applyOperation(operation *Operation, mayLoseGrants bool) (bo
 		return s.applyWrite(operation, mayLoseGrants)
 	case s.isAbsent():
 		return false, s
+	}
+	if s.mayBePrivate && registers.Has(object.ACLRegister) {
+		if values[ACLIndex] == PrivateACL {
+			s.values[ACLIndex] = PrivateACL
+		}
+		s.mayBePrivate = false
 	}
 	for index, value := range values {
 		if (registers & s.known).Has(1<<index) && s.values[index] != value {
@@ -61,7 +69,13 @@ func (s modelState) applyWrite(write *Operation, mayLoseGrants bool) (bool, mode
 	}
 	registers, isACLKnown := write.GetWrittenRegisters(), s.known.Has(object.ACLRegister)
 	mayStayPrivate := mayLoseGrants && isACLKnown && s.values[ACLIndex] == PrivateACL
+	mayFindOtherGrants := !isACLKnown || (s.values[ACLIndex] != PrivateACL && s.values[ACLIndex] != write.Values[ACLIndex])
+	mayEndPrivate := mayLoseGrants && (mayFindOtherGrants || (s.mayBePrivate && write.Outcome == Unknown))
 	switch {
+	case write.hasKeptACL() && mayLoseGrants && s.mayBePrivate:
+		if s.values[ACLIndex] != write.Values[ACLIndex] {
+			s.values[ACLIndex], s.mayBePrivate = PrivateACL, false
+		}
 	case write.hasKeptACL() && isACLKnown && s.values[ACLIndex] != write.Values[ACLIndex] && !mayStayPrivate:
 		return false, s
 	case write.Outcome == Unknown && mayStayPrivate:
@@ -74,6 +88,9 @@ func (s modelState) applyWrite(write *Operation, mayLoseGrants bool) (bool, mode
 	if write.Kind.IsBound() && !s.known.Has(object.ContentRegister) && (!write.IsDrained || write.Outcome == Unknown) {
 		s.known &^= registers // Content that drains in cancels the edit.
 		return true, s
+	}
+	if registers.Has(object.ACLRegister) {
+		s.mayBePrivate = mayEndPrivate
 	}
 	return true, s.setRegisters(registers, write.Values)
 }
@@ -93,7 +110,7 @@ func (s modelState) setRegisters(registers object.Registers, values Values) mode
 func (c *keyChecker) checkLinearizability() {
 	epochs, mayLoseGrants := map[object.Epoch][]porcupine.Operation{}, map[*Operation]bool{}
 	for _, operation := range slices.Concat(c.answered, c.unknown) {
-		if operation.hasKeptACL() || operation.Outcome == Unknown {
+		if operation.Kind.IsSelfCopy() {
 			mayLoseGrants[operation] = c.mayRestateReplacedGrants(operation)
 		}
 	}

@@ -2,8 +2,9 @@ package history
 
 import (
 	"net/http"
-	"slices"
 	"time"
+
+	"github.com/epochstore/epochstore/internal/object"
 )
 
 // replacedGrantsWindow is how long after the drain a self-copy may count as based on the ACL from before it:
@@ -11,7 +12,8 @@ import (
 const replacedGrantsWindow = 4 * time.Minute
 
 // mayRestateReplacedGrants reports whether write is a self-copy whose grants a write of an earlier epoch may
-// have just replaced as it drained. Such a copy leaves a private ACL alone, and gets 412 beside other grants.
+// have just replaced as it drained. Such a copy leaves a private ACL alone. Above other grants it writes the
+// intersection, which is PrivateACL, because no two ACLs of a history have a grant in common.
 func (c *keyChecker) mayRestateReplacedGrants(write *Operation) bool {
 	acl := write.Values[ACLIndex]
 	if !write.Kind.IsSelfCopy() || acl == PrivateACL {
@@ -41,14 +43,17 @@ func (c *keyChecker) mayKeepACL(write *Operation, acl Value) bool {
 	return acl == write.Values[ACLIndex] || (acl == PrivateACL && c.mayRestateReplacedGrants(write))
 }
 
-// checkRefusedSelfCopies checks that only replaced grants make a self-copy without a condition fail with 412.
-func (c *keyChecker) checkRefusedSelfCopies() {
-	index := slices.IndexFunc(c.refused, func(write *Operation) bool {
-		return write.Kind == ReplaceHeaders && write.Status == http.StatusPreconditionFailed && !c.mayRestateReplacedGrants(write)
-	})
-	if index >= 0 {
-		c.addViolation(RuleSelfCopy, "%v has no condition, and restates no grants that a drain has just replaced", c.refused[index])
+// mayBeIntersected reports whether edit may have written PrivateACL instead of the ACL that it states, and no read shows which.
+func (c *keyChecker) mayBeIntersected(edit *commit) bool {
+	return !edit.isRevealed && !edit.isACLObserved && edit.registers.Has(object.ACLRegister) && c.mayRestateReplacedGrants(edit.operation)
+}
+
+// recordObservedACL notes that a read shows acl at the version of source. The first such read decides whether source was intersected.
+func (c *keyChecker) recordObservedACL(source *commit, acl Value) {
+	if acl == PrivateACL && source.values[ACLIndex] != PrivateACL && c.mayBeIntersected(source) {
+		source.values[ACLIndex] = PrivateACL
 	}
+	source.isACLObserved = true
 }
 
 // MayRefuseEdit reports whether reply may be the 412 of edit, which names version id and has no condition:

@@ -15,21 +15,31 @@ func TestSelfCopyLosesOnlyGrantsThatADrainMayHaveJustReplaced(t *testing.T) {
 		selfCopy.SetEditedVersions(kept.Versions)
 		return selfCopy
 	}
-	refused := withOutcome(Refused, makeWrite(ReplaceHeaders, PublicACL, 2, 5))
-	refused.Status = http.StatusPreconditionFailed
+	selfCopy := makeWrite(ReplaceHeaders, PublicACL, 2, 5)
+	readACL := func(acl Value) Operation {
+		read := makePrimaryRead(2, true, public, selfCopy)
+		read.Values[ACLIndex] = acl
+		return read
+	}
+	laterGrant, repetition := makeWrite(PutACL, 2, 2, 1), makeWrite(ReplaceHeaders, PublicACL, 2, 6)
+	repetition.SetEditedVersions(readACL(PrivateACL).Versions)
 	drainedRead := makePrimaryRead(2, true, public, revocation)
 	for name, test := range map[string]struct {
 		operations []Operation
 		interval   time.Duration
 		isValid    bool
 	}{
-		"drained revocation":        {[]Operation{public, revocation, drainedRead, keepACL(revocation)}, time.Second, true},
-		"refusal beside a grant":    {[]Operation{public, otherGrant, refused}, time.Second, true},
-		"after the window":          {[]Operation{public, revocation, drainedRead, keepACL(revocation)}, 2 * replacedGrantsWindow, false},
-		"revocation of this epoch":  {[]Operation{public, laterRevocation, keepACL(laterRevocation)}, time.Second, false},
-		"never granted":             {[]Operation{private, keepACL(private)}, time.Second, false},
-		"other grant left in force": {[]Operation{public, otherGrant, keepACL(otherGrant)}, time.Second, false},
-		"refusal without a change":  {[]Operation{public, refused}, time.Second, false},
+		"drained revocation":                {[]Operation{public, revocation, drainedRead, keepACL(revocation)}, time.Second, true},
+		"intersection":                      {[]Operation{public, otherGrant, selfCopy, readACL(PrivateACL), repetition}, time.Second, true},
+		"unknown intersection":              {[]Operation{public, otherGrant, withOutcome(Unknown, selfCopy), readACL(PrivateACL)}, time.Second, true},
+		"unrevoked grant":                   {[]Operation{public, otherGrant, selfCopy, readACL(2)}, time.Second, false},
+		"two results":                       {[]Operation{public, otherGrant, selfCopy, readACL(PublicACL), readACL(PrivateACL)}, time.Second, false},
+		"intersection without a drain":      {[]Operation{public, laterGrant, selfCopy, readACL(PrivateACL)}, time.Second, false},
+		"intersection without a revocation": {[]Operation{public, otherGrant, laterRevocation, selfCopy, readACL(PrivateACL)}, time.Second, false},
+		"after the window":                  {[]Operation{public, revocation, drainedRead, keepACL(revocation)}, 2 * replacedGrantsWindow, false},
+		"revocation of this epoch":          {[]Operation{public, laterRevocation, keepACL(laterRevocation)}, time.Second, false},
+		"never granted":                     {[]Operation{private, keepACL(private)}, time.Second, false},
+		"other grant left in force":         {[]Operation{public, otherGrant, keepACL(otherGrant)}, time.Second, false},
 	} {
 		recorded := New()
 		for index, operation := range test.operations {

@@ -20,3 +20,13 @@ func TestRefusalOfAnUnsettledKeyIsAViolation(t *testing.T) {
 		}
 	}
 }
+
+func TestPreconditionFailureOfAnUnconditionalSelfCopyIsAViolation(t *testing.T) {
+	for kind, expected := range map[history.Kind]history.Outcome{history.ReplaceHeaders: history.Unexpected, history.BoundReplaceHeaders: history.Refused} {
+		var e exchange
+		e.response.Header.SetStatusCode(http.StatusPreconditionFailed)
+		if outcome := e.classifyReply(kind); outcome != expected {
+			t.Errorf("a 412 of %v has the outcome %q, expected %q", kind, outcome, expected)
+		}
+	}
+}

@@ -69,7 +69,7 @@ func (e *exchange) classifyReply(kind history.Kind) history.Outcome {
 		return history.Succeeded
 	case status == http.StatusServiceUnavailable, status == http.StatusInsufficientStorage:
 		return history.Refused
-	case status == http.StatusPreconditionFailed && (kind.IsBound() || kind.IsSelfCopy()):
+	case status == http.StatusPreconditionFailed && kind.IsBound():
 		return history.Refused
 	case status == http.StatusInternalServerError:
 		return history.Unknown

@@ -1,6 +1,9 @@
 package object
 
-import "slices"
+import (
+	"slices"
+	"strings"
+)
 
 //msgp:vartuple AccessLimit
 
@@ -12,6 +15,20 @@ type AccessLimit struct {
 	Tags   Tags // Only Values and Alternatives are set.
 	// AreTagsUnknown makes a condition on the tags match every Deny statement and no Allow statement.
 	AreTagsUnknown bool
+	// UnknownTagNames does the same for these names alone, in any case. It is sorted, and Tags has none of them.
+	UnknownTagNames []string
+}
+
+// maxUnknownTagNames bounds the size of a limit. With more, all tags are unknown.
+const maxUnknownTagNames = 32
+
+// IsTagUnknown reports whether unknownNames, the UnknownTagNames of a limit, covers name.
+func IsTagUnknown(unknownNames []string, name string) bool {
+	return slices.ContainsFunc(unknownNames, func(unknown string) bool { return strings.EqualFold(unknown, name) })
+}
+
+func (l *AccessLimit) hasSameTags(other *AccessLimit) bool {
+	return l.Tags.HasSameValues(&other.Tags) && slices.Equal(l.UnknownTagNames, other.UnknownTagNames)
 }
 
 // GetAccess returns the limit that permits what r permits. It shares memory with r.
@@ -21,7 +38,7 @@ func (r *Record) GetAccess() AccessLimit {
 
 // Restricts reports whether some bucket could permit an access under other and refuse it under l.
 func (l *AccessLimit) Restricts(other *AccessLimit) bool {
-	restrictsTags := !other.AreTagsUnknown && (l.AreTagsUnknown || !l.Tags.HasSameValues(&other.Tags))
+	restrictsTags := !other.AreTagsUnknown && (l.AreTagsUnknown || !l.hasSameTags(other))
 	restrictsGrants := !slices.Equal(IntersectGrants(other.Grants, l.Grants), other.Grants)
 	return l.Owner != other.Owner || restrictsTags || restrictsGrants
 }
@@ -32,9 +49,32 @@ func (l *AccessLimit) Intersect(other *AccessLimit) AccessLimit {
 	if l.Owner == other.Owner {
 		common.Owner = l.Owner
 	}
-	common.AreTagsUnknown = l.AreTagsUnknown || other.AreTagsUnknown || !l.Tags.HasSameValues(&other.Tags)
-	if !common.AreTagsUnknown {
-		common.Tags = l.Tags
+	if common.AreTagsUnknown = l.AreTagsUnknown || other.AreTagsUnknown; common.AreTagsUnknown {
+		return common
+	}
+	if l.hasSameTags(other) {
+		common.Tags, common.UnknownTagNames = l.Tags, l.UnknownTagNames
+		return common
+	}
+	names := l.listDifferentTagNames(other)
+	if common.AreTagsUnknown = len(names) > maxUnknownTagNames; !common.AreTagsUnknown {
+		common.UnknownTagNames = names
+		common.Tags.Values = slices.DeleteFunc(slices.Clone(l.Tags.Values), func(tag Pair) bool { return IsTagUnknown(names, tag.Name) })
 	}
 	return common
+}
+
+// listDifferentTagNames returns the sorted names that are unknown in l or other, or on which any two of their tag sets differ.
+func (l *AccessLimit) listDifferentTagNames(other *AccessLimit) []string {
+	names := slices.Concat(l.UnknownTagNames, other.UnknownTagNames)
+	for _, values := range slices.Concat([][]Pair{l.Tags.Values, other.Tags.Values}, l.Tags.Alternatives, other.Tags.Alternatives) {
+		for _, tag := range values {
+			isCommon := l.Tags.ContainsTag(tag) && other.Tags.ContainsTag(tag)
+			if !isCommon && !IsTagUnknown(names, tag.Name) {
+				names = append(names, tag.Name)
+			}
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
 }

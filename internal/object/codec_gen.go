@@ -14,8 +14,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *AccessLimit) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendString(o, string(z.Owner))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Grants)))
 	for za0001 := range z.Grants {
@@ -30,6 +30,10 @@ func (z *AccessLimit) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.AreTagsUnknown)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.UnknownTagNames)))
+	for za0002 := range z.UnknownTagNames {
+		o = msgp.AppendString(o, z.UnknownTagNames[za0002])
+	}
 	return
 }
 
@@ -129,6 +133,31 @@ func (z *AccessLimit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UnknownTagNames")
+			return
+		}
+		if zb0007 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.UnknownTagNames) >= int(zb0007) {
+			z.UnknownTagNames = (z.UnknownTagNames)[:zb0007]
+		} else {
+			z.UnknownTagNames = make([]string, zb0007)
+		}
+		for za0002 := range z.UnknownTagNames {
+			z.UnknownTagNames[za0002], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "UnknownTagNames", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -147,7 +176,10 @@ func (z *AccessLimit) Msgsize() (s int) {
 	for za0001 := range z.Grants {
 		s += 1 + msgp.StringPrefixSize + len(string(z.Grants[za0001].Grantee)) + msgp.Uint8Size
 	}
-	s += z.Tags.Msgsize() + msgp.BoolSize
+	s += z.Tags.Msgsize() + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0002 := range z.UnknownTagNames {
+		s += msgp.StringPrefixSize + len(z.UnknownTagNames[za0002])
+	}
 	return
 }
 

@@ -30,7 +30,8 @@ type access struct {
 	ignoresGrants bool // No ACL permits it.
 	isImplied     bool // Only a Deny statement refuses it.
 	// areTagsUnknown resolves a condition on the tags of record against the user.
-	areTagsUnknown bool
+	areTagsUnknown  bool
+	unknownTagNames []string // As in policy.Request.
 	// These are as in policy.Request.
 	isPrefix, isPreliminary bool
 }
@@ -54,7 +55,7 @@ func (r *request) isAllowed(bucket gateway.Bucket, needed access) bool {
 // applyLimit returns the access to a record that permits what limit does.
 func (a access) applyLimit(bucket gateway.Bucket, limit object.AccessLimit) access {
 	a.record = &object.Record{Content: object.Content{Owner: cmp.Or(limit.Owner, bucket.Owner)}, Tags: limit.Tags, ACL: object.ACL{Grants: limit.Grants}}
-	a.areTagsUnknown = limit.AreTagsUnknown
+	a.areTagsUnknown, a.unknownTagNames = limit.AreTagsUnknown, limit.UnknownTagNames
 	return a
 }
 
@@ -130,7 +131,7 @@ func getObjectPermission(action policy.Action) object.Permission {
 func (r *request) makePolicyRequest(bucket gateway.Bucket, needed access) *policy.Request {
 	described := &policy.Request{
 		Action: needed.action, Key: needed.key, IsPrefix: needed.isPrefix, IsPreliminary: needed.isPreliminary,
-		Record: needed.record, WriteHeaders: needed.headers, Tags: needed.tags,
+		Record: needed.record, UnknownTagNames: needed.unknownTagNames, WriteHeaders: needed.headers, Tags: needed.tags,
 		User: r.identity.User, Time: r.server.options.Now(), IsSecure: r.http.IsTLS(), Query: r.Query, Headers: r.Headers,
 	}
 	if needed.isNewObject {

@@ -156,7 +156,7 @@ func (c *AccessCeiling) appendLimits(limits []object.AccessLimit, record *object
 			access.Grants = own.Grants
 		}
 		if hasEditedTags(record) && c.isLiftedBy(limit, record.Tags.Version) {
-			access.Tags, access.AreTagsUnknown = own.Tags, false
+			access.Tags, access.AreTagsUnknown, access.UnknownTagNames = own.Tags, false, nil
 		}
 		isImplied := slices.ContainsFunc(limits, func(other object.AccessLimit) bool { return !access.Restricts(&other) })
 		if access.Restricts(&own) && !isImplied {

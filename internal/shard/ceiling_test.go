@@ -99,8 +99,8 @@ func TestCeilingOfAHotKeyIsBoundedAndLosesNoRestriction(t *testing.T) {
 		link.b.run(link.a.overwriteObject(metadata))
 	}
 	link.b.requireCeiling("after the overwrites", maxCeilingLength, 1)
-	if last := link.b.listAccessLimits(testKey)[maxCeilingLength-1]; len(last.Grants) > 0 || !last.AreTagsUnknown {
-		t.Errorf("the last limit is %+v, expected no grants and unknown tags", last)
+	if last := link.b.listAccessLimits(testKey)[maxCeilingLength-1]; len(last.Grants) > 0 || !object.IsTagUnknown(last.UnknownTagNames, "index") {
+		t.Errorf("the last limit is %+v, expected no grants and an unknown tag \"index\"", last)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 
@@ -65,7 +66,7 @@ func (d *deployment) readAccess(site topology.Site) (current version, permitted 
 	for _, limit := range limits {
 		var other version
 		other.setRecord(&object.Record{Content: object.Content{Owner: record.Content.Owner}, Tags: limit.Tags, ACL: object.ACL{Grants: limit.Grants}})
-		if permitted &= other.getAccess(); limit.AreTagsUnknown {
+		if permitted &= other.getAccess(); limit.AreTagsUnknown || object.IsTagUnknown(limit.UnknownTagNames, labelName) {
 			permitted &= 1<<grantBitCount - 1
 		}
 	}
@@ -161,11 +162,11 @@ func TestCeilingOutlastsAFailoverAndEndsWithALocalEdit(t *testing.T) {
 }
 
 // getStatusAfterTagEdits returns the anonymous status on cluster B once it has the offers of editCount tag edits of an upload,
-// but not its body. Every version is public, and none has the tag that the policy denies.
-func getStatusAfterTagEdits(t *testing.T, editCount int) (status int) {
+// but not its body. Every version is public, and the policy denies a read if the tag deniedName has deniedValue.
+func getStatusAfterTagEdits(t *testing.T, editCount int, deniedName, deniedValue string) (status int) {
 	synctest.Test(t, func(t *testing.T) {
 		e := startUndrainedHistory(t, "put-public | put-deferred-public", 0)
-		e.setPolicy("Deny", `"s3:GetObject"`, `{"StringEquals": {"s3:ExistingObjectTag/quarantine": "true"}}`)
+		e.setPolicy("Deny", `"s3:GetObject"`, fmt.Sprintf(`{"StringEquals": {"s3:ExistingObjectTag/%s": %q}}`, deniedName, deniedValue))
 		for range editCount {
 			e.runSteps(parseHistory("tag send"))
 			for _, offer := range e.link.listMessages(topology.ClusterA) {
@@ -186,12 +187,34 @@ func getStatusAfterTagEdits(t *testing.T, editCount int) (status int) {
 }
 
 func TestCeilingIgnoresADenyStatementThatNoVersionMatches(t *testing.T) {
-	if status := getStatusAfterTagEdits(t, 8); status != http.StatusOK {
-		t.Fatalf("the status after 8 tag edits is %d, expected 200", status)
+	for _, editCount := range []int{8, 9, 20} {
+		if status := getStatusAfterTagEdits(t, editCount, "quarantine", "true"); status != http.StatusOK {
+			t.Errorf("the status after %d tag edits is %d, expected 200", editCount, status)
+		}
 	}
-	var refusal error
-	if status := getStatusAfterTagEdits(t, 9); status != http.StatusOK {
-		refusal = fmt.Errorf("the status after 9 tag edits is %d, expected 200", status)
+}
+
+// The edit with label 15 is in the limit that intersects all from the eighth on.
+func TestCeilingKeepsADenyStatementThatAnIntersectedLimitMatches(t *testing.T) {
+	for _, name := range []string{labelName, strings.ToUpper(labelName)} {
+		if status := getStatusAfterTagEdits(t, 20, name, "15"); status != http.StatusForbidden {
+			t.Errorf("the status under a Deny statement for the tag %q is %d, expected 403", name, status)
+		}
 	}
-	knownbug.ExpectFailure(t, "access7-03", refusal)
+}
+
+func TestCeilingOfAVersionThatArrivesWithATagEditIgnoresADenyStatementThatNoVersionMatches(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e := startUndrainedHistory(t, "enable | put-deferred-public send put-public put-chunked-public tag@2 to-standby@1", 0)
+		e.setPolicy("Deny", `"s3:GetObject"`, `{"StringEquals": {"s3:ExistingObjectTag/quarantine": "true"}}`)
+		if current, _ := e.readAccess(topology.ClusterB); current.body != 2 {
+			t.Fatalf("cluster B shows %v, expected the second upload", current)
+		}
+		var refusal error
+		if status := e.getAnonymousStatus(); status != http.StatusOK {
+			refusal = fmt.Errorf("the status is %d, expected 200", status)
+		}
+		e.finishReplication()
+		knownbug.ExpectFailure(t, "access7-03", refusal)
+	})
 }

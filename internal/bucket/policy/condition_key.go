@@ -95,7 +95,7 @@ func findConditionKey(name string, actions Action) (*conditionKey, error) {
 			valueType: typeString, actions: objectActions, isDeferrable: true,
 			getValues:        func(r *Request) []string { return findValue(r.Record.Tags.Values, tag) },
 			listCaseVariants: func(r *Request) []string { return listCaseVariants(r.Record.Tags.Values, tag) },
-			isUnknown:        func(r *Request) bool { return r.Record == nil },
+			isUnknown:        func(r *Request) bool { return r.Record == nil || object.IsTagUnknown(r.UnknownTagNames, tag) },
 		}
 	}
 	switch {

@@ -39,6 +39,8 @@ type Request struct {
 	// A condition on SourceAddress while it is zero, or on Record while it is nil, is resolved against the user.
 	SourceAddress netip.Addr
 	Record        *object.Record
+	// UnknownTagNames are the tags of Record on which a condition is resolved against the user too.
+	UnknownTagNames []string
 
 	VersionID    string
 	CopySource   string        // BUCKET/KEY, without escapes.

@@ -291,6 +291,9 @@ func (r *replica) confirmIfPossible() {
 	if c.isConfirmed || r.state.isStale || !isWatermarkKnown && !r.loop.areWatermarksUnavailable {
 		return
 	}
+	if r.isReplayingControlLog() {
+		return
+	}
 	summary, committed := r.summarizeReplies(), r.log.getID(r.hardState.Commit)
 	// No group starts with a weighted witness. Without that evidence, the empty disks of its initial voters could confirm each other.
 	hasGroupCommitted := summary.last != initialEntry || r.desiresWeightedWitness
@@ -319,6 +322,12 @@ func (r *replica) confirmIfPossible() {
 	if isConfirmed {
 		r.completeConfirmation(summary, isBehind)
 	}
+}
+
+// isReplayingControlLog reports whether a replica of the control group has yet to apply committed entries of its own log. Its membership is
+// then that of its last checkpoint, and replies that intersect the quorums of that one need not intersect those of the current one.
+func (r *replica) isReplayingControlLog() bool {
+	return r.group.id.IsControl() && r.applied.entry.Index < min(r.hardState.Commit, r.log.getLastIndex())
 }
 
 // reportGroupBehind sets isGroupBehind and logs message, once every voter has replied.

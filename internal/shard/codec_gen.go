@@ -9872,6 +9872,63 @@ func (z queue) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *recentPurges) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt64(o, z.Time)
+	o, err = z.LowestVersion.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "LowestVersion")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *recentPurges) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Time, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Time")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.LowestVersion.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LowestVersion")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *recentPurges) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + z.LowestVersion.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *replacedState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
@@ -10493,8 +10550,8 @@ func (z *sessionResult) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 24
-	o = append(o, 0xdc, 0x0, 0x18)
+	// array header, size 25
+	o = append(o, 0xdc, 0x0, 0x19)
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Version")
@@ -10580,6 +10637,14 @@ func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt64(o, z.CeilingCount)
 	o = msgp.AppendInt64(o, z.LastReplacementTime)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt64(o, z.RecentPurges.Time)
+	o, err = z.RecentPurges.LowestVersion.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "RecentPurges", "LowestVersion")
+		return
+	}
 	return
 }
 
@@ -10975,6 +11040,40 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0012 uint32
+		zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RecentPurges")
+			return
+		}
+		for zb0012 > 0 {
+			z.RecentPurges.Time, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RecentPurges", "Time")
+				return
+			}
+			if zb0012--; zb0012 == 0 {
+				break
+			}
+			bts, err = z.RecentPurges.LowestVersion.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RecentPurges", "LowestVersion")
+				return
+			}
+			if zb0012--; zb0012 == 0 {
+				break
+			}
+			for ; zb0012 > 0; zb0012-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -11001,7 +11100,7 @@ func (z *state) Msgsize() (s int) {
 	for za0003 := range z.Holds {
 		s += z.Holds[za0003].Msgsize()
 	}
-	s += msgp.Int64Size + msgp.Int64Size
+	s += msgp.Int64Size + msgp.Int64Size + 1 + msgp.Int64Size + z.RecentPurges.LowestVersion.Msgsize()
 	return
 }
 

@@ -158,6 +158,9 @@ func (tx *transaction) loadRowBeforeMerge(row *recordRow) rowBeforeMerge {
 
 // deriveReplacedState returns storedRecord.Replaced for record, which is about to replace row.
 func (tx *transaction) deriveReplacedState(row *recordRow, record *object.Record) (*replacedState, error) {
+	if tx.mergeTime != 0 && row.key.GetNamespace() == object.NamespacePrefixes {
+		tx.recordMergedPurge(record.Content.Version)
+	}
 	if tx.mergeTime == 0 || !row.key.IsObjectOrVersion() {
 		if record.IsVisible() && record.Content.Version == row.storedVersion {
 			return row.Replaced, nil

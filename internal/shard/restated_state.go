@@ -37,8 +37,11 @@ type recentChanges struct {
 	hasNewContent bool           // The drain has brought the content of target.
 	isCovered     bool           // It has added a version or a delete marker above target.
 	hasSelfCopy   bool           // A self-copy has followed a change.
+	followsPurge  bool           // It has purged the key, and may have brought target afterwards. The purged grants are unknown.
 	time          int64          // Of the latest change, or zero if there is none.
 	replaced      []stateHashes
+
+	hasRemovedGrants bool // checkRestatedState has limited the grants of the request.
 }
 
 // getTime prefers the leader's clock, which has also timed the recent merges.
@@ -84,11 +87,20 @@ func (tx *transaction) findRecentChanges(key object.Key, id object.VersionID, no
 	if err != nil || len(rows) == 0 {
 		return changes, err
 	}
+	if id == object.CurrentVersionID || id == object.NullVersionID { // Any other ID names one content.
+		if changes.followsPurge, err = tx.followsRecentPurge(key, rows, now); err != nil {
+			return changes, err
+		}
+	}
+	if changes.followsPurge {
+		changes.time = tx.state.RecentPurges.Time
+	}
 	if id != object.CurrentVersionID {
 		named := new(recordRow)
 		err = named.load(tx.getView(), key.MakeVersionKey(id))
 		replaced := named.Replaced.selectRecent(now)
-		changes = recentChanges{target: &named.Record, hasNewContent: replaced.HasNewContent, time: replaced.Time, replaced: replaced.Hashes}
+		changes.target, changes.hasNewContent, changes.replaced = &named.Record, replaced.HasNewContent, replaced.Hashes
+		changes.time = max(changes.time, replaced.Time)
 		changes.isCovered = slices.ContainsFunc(rows, func(row *recordRow) bool {
 			return row.Replaced.selectRecent(now).HasNewContent && isAbove(&row.Record, &named.Record)
 		})
@@ -166,6 +178,7 @@ func (w *Write) checkRestatedState(requested *object.Record, changes *recentChan
 	}
 	if changes.isReplacedGrants(requested.ACL.Grants, isConditional) {
 		w.intersectGrants(&requested.ACL, target)
+		changes.hasRemovedGrants = true
 	}
 	return StatusApplied
 }
@@ -190,6 +203,9 @@ func (c *recentChanges) isReplacedGrants(grants object.Grants, namesContent bool
 	if grants.Restates(c.target.ACL.Grants, c.target.Content.Owner) {
 		return false
 	}
+	if c.followsPurge && !namesContent && grants.IsShared(c.target.Content.Owner) {
+		return true
+	}
 	return slices.ContainsFunc(c.replaced, func(hashes stateHashes) bool {
 		return hashes.matchesGrants(grants) && (!namesContent || hashes.MD5 == hashMD5(&c.target.Content))
 	})
@@ -208,10 +224,20 @@ func (c *recentChanges) isReplacedSize(size int64) bool {
 	return size < c.target.Content.Size && slices.ContainsFunc(c.replaced, func(hashes stateHashes) bool { return hashes.Size == hashSize(size) })
 }
 
+// mayHaveRestoredGrants reports whether a replaced state may have had the grants of the target.
+func (c *recentChanges) mayHaveRestoredGrants() bool {
+	grants := c.target.ACL.Grants
+	if c.followsPurge && grants.IsShared(c.target.Content.Owner) {
+		return true
+	}
+	return slices.ContainsFunc(c.replaced, func(hashes stateHashes) bool { return hashes.matchesGrants(grants) })
+}
+
 // recordSelfCopy marks the current version of the object key, which a self-copy has just added or edited after changes.
 // It does not if the copy found grants that had been replaced and restored, because its client may then have read them again.
+// A copy that has lost grants is always marked, so that its repetition loses them too.
 func (tx *transaction) recordSelfCopy(key object.Key, changes *recentChanges, now int64) error {
-	if changes.time == 0 || slices.ContainsFunc(changes.replaced, func(hashes stateHashes) bool { return hashes.matchesGrants(changes.target.ACL.Grants) }) {
+	if changes.time == 0 || (!changes.hasRemovedGrants && changes.mayHaveRestoredGrants()) {
 		return nil
 	}
 	var row recordRow

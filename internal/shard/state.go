@@ -53,6 +53,7 @@ type state struct {
 	CeilingCount int64 // The number of objects with an accessCeiling.
 
 	LastReplacementTime int64 // The last replacedState.Time that was stored. Outside its window, no write reads those states.
+	RecentPurges        recentPurges
 
 	prefixes prefixSummary `msg:"-"` // It rarely changes, so it has a row of its own.
 }

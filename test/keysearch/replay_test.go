@@ -17,6 +17,8 @@ var removedVersionSteps = strings.Repeat("put-public delete@1 ", 32)
 // regressions holds counterexamples of earlier logic. Most lie beyond the default bounds.
 var regressions = map[string]string{
 	"a self-copy restates replaced grants and revokes the drained ones":   "put-guest | set-public failover collect copy-guest copy-guest",
+	"a self-copy restates the grants of a purged object":                  "put-public | purge put-private failover collect copy-public copy-public",
+	"a self-copy restates the grants of a purged version":                 "enable put-public | purge put-private failover collect copy-public copy-public",
 	"a self-copy restates the grants that its drain has revoked":          "put-public | set-private failover collect copy-public",
 	"a self-copy publishes the upload that has just drained":              "enable put-public | put-private failover collect copy-public",
 	"a self-copy publishes the upload that follows a removal":             "enable put-public | delete@1 put-private failover collect copy-public",

@@ -216,6 +216,43 @@ func TestSelfCopyWithReplacedGrantsSucceedsAfterAPrivateOne(t *testing.T) {
 	})
 }
 
+func TestSelfCopyDoesNotRestateTheGrantsOfAPurgedObject(t *testing.T) {
+	runInEachVersioning(t, func(f versionFixture, _ control.VersioningStatus) {
+		keys := []string{"purged/copied", "purged/s3cmd", "purged/conditional", "purged/later", "purged/public"}
+		for _, key := range keys {
+			f.sendPut(key, "", []byte("seen"), publicACLHeader)
+		}
+		document := f.requireStatus(topology.ClusterA, s3client.Request{Method: http.MethodGet, Key: keys[0], Query: "acl="}, http.StatusOK, "the read").Body
+		f.drainChanges(func() {
+			f.requireStatus(topology.ClusterA, s3client.Request{Method: http.MethodDelete, Key: "purged/", Query: "purge="}, http.StatusOK, "the purge")
+			for _, key := range []string{"purged/copied", "purged/s3cmd", "purged/conditional", "purged/later", "other"} {
+				f.putResource(key, "", "unshipped")
+			}
+			f.sendPut("purged/public", "", []byte("unshipped"), publicACLHeader)
+		})
+		f.putResource("purged/new", "", "of the new epoch")
+		for _, key := range []string{"purged/copied", "purged/copied", "purged/new", "other"} { // A client repeats a request whose response it has lost.
+			f.sendPut(key, "", nil, makeSelfCopyHeaders(key, "", publicACLHeader, noCacheHeader)...)
+		}
+		condition := s3client.Header{Name: "x-amz-copy-source-if-match", Value: f.readHeader(topology.ClusterB, "purged/conditional", "ETag")}
+		f.sendPut("purged/conditional", "", nil, makeSelfCopyHeaders("purged/conditional", "", publicACLHeader, condition)...)
+		for _, key := range []string{"purged/s3cmd", "purged/public"} {
+			f.sendPut(key, "", nil, makeSelfCopyHeaders(key, "", noCacheHeader)...)
+		}
+		f.requirePreconditionFailure(s3client.Request{Key: "purged/s3cmd", Query: "acl=", Body: document})
+		f.sendPut("purged/public", "acl=", document)
+		time.Sleep(shard.ReplacedStateWindow)
+		f.requireHeader("purged/copied", noCacheHeader)
+		f.sendPut("purged/later", "", nil, makeSelfCopyHeaders("purged/later", "", publicACLHeader)...)
+		for _, key := range []string{"purged/copied", "purged/s3cmd"} {
+			f.requireReplicatedStatus(key, http.StatusForbidden)
+		}
+		for _, key := range []string{"purged/conditional", "purged/later", "purged/public", "purged/new", "other"} {
+			f.requireReplicatedStatus(key, http.StatusOK)
+		}
+	})
+}
+
 func TestSelfCopyDoesNotRestateAChecksumThatTheDrainHasJustReplaced(t *testing.T) {
 	runInEachVersioning(t, func(f versionFixture, _ control.VersioningStatus) {
 		const name = "x-amz-meta-md5chksum"

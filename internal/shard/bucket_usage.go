@@ -38,6 +38,7 @@ func measureRecord(record *object.Record) BucketUsage {
 type usageChanges struct {
 	byBucket  map[object.BucketID]BucketUsage
 	uncounted []uncountedChange
+	held      map[heldUsageID]BucketUsage
 }
 
 // uncountedChange is a change to a row that no CountUsage had reached when it was made.
@@ -80,17 +81,30 @@ func (tx *transaction) saveUsage() error {
 	}
 	changes.uncounted = nil
 	defer clear(changes.byBucket)
+	defer clear(changes.held)
 	for bucket, change := range changes.byBucket {
-		var usage BucketUsage
-		rowKey := tx.makePositionKey(prefixBucketUsage, uint64(bucket))
-		if _, err := getValue(tx.batch, rowKey, &usage); err != nil {
+		if err := tx.addToUsageRow(tx.makePositionKey(prefixBucketUsage, uint64(bucket)), change); err != nil {
 			return err
 		}
-		if usage = usage.Add(change); usage == (BucketUsage{}) {
-			tx.batch.Delete(rowKey)
-		} else {
-			tx.setValue(rowKey, &usage)
+	}
+	for id, change := range changes.held {
+		if err := tx.addToUsageRow(makeHeldUsageKey(id.epoch, id.bucket), change); err != nil {
+			return err
 		}
+	}
+	return nil
+}
+
+// addToUsageRow deletes the row if its usage becomes zero.
+func (tx *transaction) addToUsageRow(rowKey []byte, change BucketUsage) error {
+	var usage BucketUsage
+	if _, err := getValue(tx.batch, rowKey, &usage); err != nil {
+		return err
+	}
+	if usage = usage.Add(change); usage == (BucketUsage{}) {
+		tx.batch.Delete(rowKey)
+	} else {
+		tx.setValue(rowKey, &usage)
 	}
 	return nil
 }

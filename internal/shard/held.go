@@ -9,7 +9,7 @@ import (
 )
 
 //msgp:vartuple heldCopy Hold
-//msgp:ignore holdRule
+//msgp:ignore holdRule heldUsageID
 
 // After a failover, clients delete and overwrite objects on the basis of stale reads. So that an operator can undo that, a shard
 // keeps a held copy of the content that such a command removes. It is part of the content's retained row, which takes over the
@@ -17,6 +17,12 @@ import (
 
 // prefixHeldUsage is the row prefix of: hold epoch, bucket -> BucketUsage, which counts markers too.
 const prefixHeldUsage = 'h'
+
+// heldUsageID identifies a prefixHeldUsage row.
+type heldUsageID struct {
+	epoch  object.Epoch
+	bucket object.BucketID
+}
 
 // heldCopy is removed content, or a delete marker. Users removed that content themselves, so unlike a retainedCopy it yields to live bodies.
 type heldCopy struct {
@@ -73,7 +79,8 @@ func (tx *transaction) holdOrReleaseContent(row *recordRow) error {
 		return tx.releaseContent(row)
 	}
 	retained.OwnsBody, retained.body, row.IsRetained = true, row.body, false
-	return tx.storeHeld(retained, &row.Record)
+	tx.storeHeld(retained, &row.Record)
+	return nil
 }
 
 // holdMarker holds record, which is about to replace that of row, if it is a new delete marker.
@@ -86,11 +93,12 @@ func (tx *transaction) holdMarker(row *recordRow, record *object.Record) error {
 	if err != nil || retained.Held != nil {
 		return err
 	}
-	return tx.storeHeld(retained, record)
+	tx.storeHeld(retained, record)
+	return nil
 }
 
 // storeHeld stores retained with a held copy of record. A restored object is private, so the copy has no grants.
-func (tx *transaction) storeHeld(retained *retainedRow, record *object.Record) error {
+func (tx *transaction) storeHeld(retained *retainedRow, record *object.Record) {
 	index, found := tx.state.searchHolds(tx.hold.epoch)
 	if !found {
 		tx.state.Holds = slices.Insert(tx.state.Holds, index, Hold{Epoch: tx.hold.epoch})
@@ -99,28 +107,22 @@ func (tx *transaction) storeHeld(retained *retainedRow, record *object.Record) e
 	retained.Held = &heldCopy{Epoch: hold.Epoch, Sequence: hold.NextSequence, Record: object.Record{Content: record.Content, Headers: record.Headers, Tags: record.Tags}}
 	hold.NextSequence++
 	tx.setRow(retained.rowKey, &retained.retainedContent, retained.body)
-	return tx.countHeld(retained, 1)
+	tx.countHeld(retained, 1)
 }
 
-// countHeld records that the held copy of retained was added (increment 1) or deleted (-1).
-func (tx *transaction) countHeld(retained *retainedRow, increment int64) error {
+// countHeld records that the held copy of retained was added (increment 1) or deleted (-1). saveUsage writes the counter rows.
+func (tx *transaction) countHeld(retained *retainedRow, increment int64) {
 	held := retained.Held
 	change := BucketUsage{Objects: increment, Bytes: increment * held.Record.Content.Size}
 	index, _ := tx.state.searchHolds(held.Epoch)
 	tx.state.Holds[index].CopyCount += change.Objects
 	tx.state.Holds[index].ByteCount += change.Bytes
 
-	var usage BucketUsage
-	rowKey := makeHeldUsageKey(held.Epoch, object.BucketID(decodePositionKey(retained.rowKey)))
-	if _, err := getValue(tx.batch, rowKey, &usage); err != nil {
-		return err
+	changes, id := &tx.buffers.usage, heldUsageID{epoch: held.Epoch, bucket: object.BucketID(decodePositionKey(retained.rowKey))}
+	if changes.held == nil {
+		changes.held = map[heldUsageID]BucketUsage{}
 	}
-	if usage = usage.Add(change); usage.Objects == 0 {
-		tx.batch.Delete(rowKey)
-	} else {
-		tx.setValue(rowKey, &usage)
-	}
-	return nil
+	changes.held[id] = changes.held[id].Add(change)
 }
 
 // deleteHeld deletes the held copy of retained, if any, and the row unless it has other copies.
@@ -128,9 +130,7 @@ func (tx *transaction) deleteHeld(retained *retainedRow) error {
 	if retained.Held == nil {
 		return nil
 	}
-	if err := tx.countHeld(retained, -1); err != nil {
-		return err
-	}
+	tx.countHeld(retained, -1)
 	parts := retained.getContent().Parts
 	retained.Held = nil
 	return tx.storeRemainingCopies(retained, parts)

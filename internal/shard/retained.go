@@ -52,7 +52,8 @@ type retainedRow struct {
 const retainedKeySuffixSize = 1 + 4 + 8
 
 func makeRetainedKey(key object.Key, content object.Version) []byte {
-	rowKey := append(appendObjectKey(nil, prefixRetained, key.GetObjectKey()), 0)
+	key = key.GetObjectKey()
+	rowKey := append(appendObjectKey(make([]byte, 0, objectKeyHeaderSize+len(key.Name)+retainedKeySuffixSize), prefixRetained, key), 0)
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(rowKey, uint32(content.Epoch)), content.Sequence)
 }
 

@@ -55,7 +55,7 @@ In `archive`, 23% of the merged offers overwrite an old object.
 | | `archive` | 9,813; 10,004; 10,453 | 11,299; 11,616; 11,184 |
 
 So a held copy costs about 6 µs on each replica, and about 220 bytes of index. The first variant reused more code, but its second step took over half of the hook's time in a profile.
-The counter row of each bucket took an eighth, and stays unbuffered. Holding only deletes and overwrites of drained content was the fallback, and was not needed at this cost.
+The counter row of each bucket took an eighth, and is [now written once per batch](cost-of-the-rules.md). Holding only deletes and overwrites of drained content was the fallback, and was not needed at this cost.
 `bench failback` was not run for this.
 
 ## What else it showed

@@ -69,6 +69,16 @@ func (c *Configuration) HasUndrainedSkippedEpoch() bool {
 	return false
 }
 
+// FindEpochAt returns the epoch that was active at date, or the first one that c lists.
+func (c *Configuration) FindEpochAt(date time.Time) (epoch object.Epoch) {
+	for _, record := range slices.Backward(c.Epochs) {
+		if epoch = record.Epoch; record.Reason != ReasonSkipped && !record.ActivatedAt.After(date) {
+			break
+		}
+	}
+	return epoch
+}
+
 // ListEpochs returns the activated epochs that are in the given state, in order.
 func (c *Configuration) ListEpochs(state EpochState) []object.Epoch {
 	epochs := []object.Epoch{}

@@ -31,6 +31,9 @@ func (write *pendingWrite) isKeySettled() bool {
 func (write *pendingWrite) setVersioning(configuration *control.Configuration, status control.VersioningStatus) {
 	write.ClusterVersion, write.HoldEpoch = configuration.ClusterVersion, configuration.GetHoldEpoch(time.UnixMilli(write.Time))
 	write.MayMissVersioning = write.hasKeyUnits() && !write.hasVersionID && configuration.HasUndrainedSkippedEpoch()
+	if write.edit.IsACLDocument && write.ClusterVersion >= release.VersionSettledKeys {
+		write.WindowEpoch = configuration.FindEpochAt(time.UnixMilli(write.Time).Add(-shard.ReplacedStateWindow))
+	}
 	switch {
 	case write.Versioning == shard.VersioningExact:
 	case status == control.VersioningEnabled:

@@ -15,7 +15,13 @@ const maxDelegationDepth = 8
 // limitCarriedState adapts w, an edit or a self-copy of found, or refuses it. It changes no row.
 // A write whose condition fails is left alone, so that it gets that answer.
 func (w *Write) limitCarriedState(tx *transaction, found *object.Record) WriteStatus {
-	if !w.IsKeyUnsettled || !found.HasContent() || !w.mayBeStale(tx, found) || w.Condition.evaluate(found) != StatusApplied {
+	if !found.HasContent() || w.Condition.evaluate(found) != StatusApplied {
+		return StatusApplied
+	}
+	if w.restatesResetOfEndedEpoch(found) {
+		return StatusStateReplaced
+	}
+	if !w.IsKeyUnsettled || !w.mayBeStale(tx, found) {
 		return StatusApplied
 	}
 	acl, owner := &w.Record.ACL, w.getEffectiveOwner(found)
@@ -38,6 +44,17 @@ func (w *Write) limitCarriedState(tx *transaction, found *object.Record) WriteSt
 		return StatusApplied
 	}
 	return w.limitDelegationDepth(found, owner)
+}
+
+// restatesResetOfEndedEpoch reports whether w gives back, without a condition, the grants that a self-copy removed in an epoch that has
+// just ended. Its client may have read them on the other cluster, and only that has a replacedState of what drained in beneath the copy.
+func (w *Write) restatesResetOfEndedEpoch(found *object.Record) bool {
+	resetEpoch := found.ACL.Version.Epoch
+	if w.WindowEpoch == 0 || w.Restated == nil || resetEpoch < w.WindowEpoch || resetEpoch >= w.Epoch {
+		return false
+	}
+	grants, owner := w.Record.ACL.Grants, w.getEffectiveOwner(found)
+	return found.ACL.RestatesResetGrants(grants, owner) && !grants.IsSubsetOf(found.ACL.Grants, owner)
 }
 
 // mayDrainBeneath reports whether an epoch before that of version may still drain.

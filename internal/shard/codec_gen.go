@@ -7744,8 +7744,8 @@ func (z Versioning) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 22
-	o = append(o, 0xdc, 0x0, 0x16)
+	// array header, size 23
+	o = append(o, 0xdc, 0x0, 0x17)
 	o, err = z.Request.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Request")
@@ -7824,6 +7824,7 @@ func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint32(o, uint32(z.WindowEpoch))
 	return
 }
 
@@ -8110,6 +8111,18 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "WindowEpoch")
+				return
+			}
+			z.WindowEpoch = object.Epoch(zb0010)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8158,6 +8171,7 @@ func (z *Write) Msgsize() (s int) {
 	} else {
 		s += z.Restated.Msgsize()
 	}
+	s += msgp.Uint32Size
 	return
 }
 

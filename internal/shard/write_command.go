@@ -68,6 +68,8 @@ type Write struct {
 	HoldEpoch object.Epoch
 	// Restated, unless nil, is checked against what the drain has just replaced. It counts from release.VersionSettledKeys.
 	Restated *RestatedState
+	// WindowEpoch is the epoch that was active ReplacedStateWindow before Time. It is zero unless IsACLDocument is set.
+	WindowEpoch object.Epoch
 
 	leaderClock object.ClockReading `msg:"-"` // See SetLeaderClock.
 }

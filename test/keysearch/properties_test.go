@@ -190,6 +190,8 @@ func (c *checker) checkWriteStatus(w *committedWrite, response *s3client.Respons
 		if current := c.computeFinalState().getVersion(object.CurrentVersionID); canPull && (err == nil) != (current.body == 0) {
 			c.reportViolation(propertyPull, "%s has status %d; the single store holds %v", w.name, response.Header.StatusCode(), c.computeFinalState())
 		}
+	case c.restatesResetOfEndedEpoch(w):
+		c.requirePreconditionFailure(w, response)
 	case err == nil:
 	case c.mayRefuse(w, response, canPull):
 		c.needsLegacyRun = c.needsLegacyRun || w.user == guestName || w.removesVersion()

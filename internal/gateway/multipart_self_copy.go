@@ -54,6 +54,17 @@ func (c *MultipartSelfCopy) wasSettled(epoch object.Epoch) bool {
 	return !slices.ContainsFunc(c.ranges, func(copied *SelfCopyRange) bool { return copied.SettledEpoch < epoch })
 }
 
+// removeRevokedGrants limits the grants of the upload, and of record, to those of Source if the upload only restates
+// what a part found before the key was settled in epoch. A long copy outlasts shard.ReplacedStateWindow.
+func (c *MultipartSelfCopy) removeRevokedGrants(record *object.Record, epoch object.Epoch) {
+	metadata := &c.Upload.Metadata
+	mayBeStale := slices.ContainsFunc(c.ranges, func(copied *SelfCopyRange) bool { return copied.RestatesGrants && copied.SettledEpoch < epoch })
+	if mayBeStale && !record.ACL.Grants.IsSubsetOf(c.Source.ACL.Grants, metadata.Owner) {
+		record.ACL.Grants = object.IntersectGrants(record.ACL.Grants, c.Source.ACL.Grants)
+		metadata.Grants = record.ACL.Grants
+	}
+}
+
 // isContiguousSelfCopy reports whether parts were copied from their own key, from offset zero and without
 // a gap, and at least one of them from its current version. ranges has one element for each part.
 func isContiguousSelfCopy(ranges []*SelfCopyRange, parts []object.Part) (hasCurrentSource bool) {
@@ -80,6 +91,7 @@ func (g *Gateway) completeSelfCopy(ctx context.Context, bucket Bucket, write *pe
 	if isSourceCurrent {
 		write.Restated = selfCopy.describeRestatedState()
 		selfCopy.Condition.Restated = write.Restated
+		selfCopy.removeRevokedGrants(write.Record, configuration.Epoch)
 	}
 	switch {
 	case !isSourceCurrent && !selfCopy.wasSettled(configuration.Epoch):

@@ -16,13 +16,14 @@ var (
 )
 
 // describeSelfCopyRange returns nil unless source is the request's own key. record is the version that source has selected.
-func (r *request) describeSelfCopyRange(source *copySource, record *object.Record, offset int64) (*gateway.SelfCopyRange, error) {
+func (r *request) describeSelfCopyRange(upload *gateway.Upload, source *copySource, record *object.Record, offset int64) (*gateway.SelfCopyRange, error) {
 	if !r.isSameKey(source) {
 		return nil, nil
 	}
 	copied := &gateway.SelfCopyRange{
 		Version: record.Content.Version, Origin: record.Content.GetOrigin(), Offset: offset, WasCurrent: true,
 		SettledEpoch: r.pulls.GetSettledEpoch(r.bucket, r.key), HasVersionID: source.hasVersionID, HasCondition: source.conditions.namesContent(),
+		RestatesGrants: object.Grants(upload.Metadata.Grants).Restates(record.ACL.Grants, upload.Metadata.Owner),
 	}
 	if source.hasVersionID && r.bucket.IsVersioned() {
 		current, err := r.server.gateway.HeadObject(r.server.ctx, r.bucket, r.key)

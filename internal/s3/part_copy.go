@@ -36,7 +36,7 @@ func copyPart(r *request) error {
 	if err != nil {
 		return err
 	}
-	selfCopyRange, err := r.describeSelfCopyRange(&source, &stored.Record, selected.offset)
+	selfCopyRange, err := r.describeSelfCopyRange(&upload, &source, &stored.Record, selected.offset)
 	if err != nil {
 		return err
 	}

@@ -6131,8 +6131,8 @@ func (z *ScanBoundEdits) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SelfCopyRange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Version")
@@ -6148,6 +6148,7 @@ func (z *SelfCopyRange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint32(o, uint32(z.SettledEpoch))
 	o = msgp.AppendBool(o, z.HasVersionID)
 	o = msgp.AppendBool(o, z.HasCondition)
+	o = msgp.AppendBool(o, z.RestatesGrants)
 	return
 }
 
@@ -6220,6 +6221,14 @@ func (z *SelfCopyRange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RestatesGrants, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RestatesGrants")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6234,7 +6243,7 @@ func (z *SelfCopyRange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SelfCopyRange) Msgsize() (s int) {
-	s = 1 + z.Version.Msgsize() + z.Origin.Msgsize() + msgp.Int64Size + msgp.BoolSize + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Version.Msgsize() + z.Origin.Msgsize() + msgp.Int64Size + msgp.BoolSize + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -19,6 +19,8 @@ import (
 // maxSeedCount bounds the chaos runs in which a defect must be caught.
 const maxSeedCount = 3
 
+const keySearchPath = "./test/keysearch"
+
 // patch replaces the only occurrence of original in the file at path.
 type patch struct {
 	path, original, replacement string
@@ -78,9 +80,7 @@ func TestChaosCatchesDefects(t *testing.T) {
 func (p patch) requireChaosViolation(t *testing.T, faults []string) {
 	t.Parallel()
 	binary := filepath.Join(t.TempDir(), "epochstore")
-	overlay := require.Value(json.Marshal(map[string]any{"Replace": p.writeReplacement(t)}))
-	command := exec.CommandContext(t.Context(), "go", "build", "-C", repositoryRoot, "-overlay", writeFile(t, string(overlay)), "-o", binary, "./cmd/epochstore")
-	if output, err := command.CombinedOutput(); err != nil {
+	if output, err := p.runGo(t, "build", "-o", binary, "./cmd/epochstore"); err != nil {
 		t.Fatalf("build with the defect: %v\n%s", err, output)
 	}
 	for seed := uint64(1); seed <= maxSeedCount; seed++ {
@@ -118,6 +118,25 @@ func TestVirtualTimeTestsCatchDefects(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) { test.requireTestFailure(t, test.packagePath, test.testName, test.expectedOutput) })
 	}
+}
+
+// requireKeySearchFailure is requireTestFailure on the ordinary runtime, because the key search runs several bubbles at a time.
+func (p patch) requireKeySearchFailure(t *testing.T, testName, expectedOutput string) {
+	t.Parallel()
+	output, _ := p.runGo(t, "test", "-vet=off", "-failfast", "-exec", "nice -n 19", "-run", "^"+testName+"$", keySearchPath)
+	if !strings.Contains(string(output), "--- FAIL: "+testName) || !strings.Contains(string(output), expectedOutput) {
+		t.Fatalf("%s did not fail with %q:\n%.4000s", testName, expectedOutput, output)
+	}
+	t.Logf("%.600s", output)
+}
+
+// runGo runs a subcommand of the go tool on the patched sources.
+func (p patch) runGo(t *testing.T, subcommand string, arguments ...string) ([]byte, error) {
+	t.Helper()
+	overlay := require.Value(json.Marshal(map[string]any{"Replace": p.writeReplacement(t)}))
+	command := exec.CommandContext(t.Context(), "go", append([]string{subcommand, "-overlay", writeFile(t, string(overlay))}, arguments...)...)
+	command.Dir = repositoryRoot
+	return command.CombinedOutput()
 }
 
 // writeReplacement returns the path of the patched file by that of the original.

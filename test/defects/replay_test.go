@@ -18,7 +18,11 @@ const parallelSeedCount = 3
 
 // requireTestFailure fails unless a test of the patched product fails with expectedOutput.
 func (p patch) requireTestFailure(t *testing.T, packagePath, testName, expectedOutput string) {
-	p.requireReplayedFailure(t, packagePath, testName, expectedOutput, "-test.failfast")
+	if packagePath == keySearchPath {
+		p.requireKeySearchFailure(t, testName, expectedOutput)
+	} else {
+		p.requireReplayedFailure(t, packagePath, testName, expectedOutput, "-test.failfast")
+	}
 }
 
 // requireSeededFailure fails unless some seed of a simulation of the patched product fails with expectedOutput.

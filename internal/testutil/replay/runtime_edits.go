@@ -32,6 +32,9 @@ func drawBubbleRandom() uint64 {
 
 // startReplay returns the arguments of endReplay.
 func startReplay() (processorCount int, gcPercent int32) {
+	if isBubbleRunning {
+		throw("package replay cannot run two synctest bubbles at a time")
+	}
 	processorCount, gcPercent = GOMAXPROCS(1), setGCPercent(-1)
 	GC()
 	GC() // A sync.Pool keeps its values for two collections.

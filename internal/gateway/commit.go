@@ -165,6 +165,9 @@ func (g *Gateway) sendWrite(ctx context.Context, bucket Bucket, id topology.Shar
 	if err := write.setEditRules(lease); err != nil {
 		return WriteResult{}, err
 	}
+	if lacksEvidence && write.editsCurrentVersion() {
+		write.EditFlags |= shard.EditDerivesTarget
+	}
 	if current.IsStrict { // It has given no stale answer, and must apply a write as stated.
 		write.Restated = nil
 	}

@@ -71,6 +71,11 @@ func (write *pendingWrite) isStateIndependent() bool {
 	return false
 }
 
+// editsCurrentVersion reports whether write is an edit without a version ID in a versioned bucket.
+func (write *pendingWrite) editsCurrentVersion() bool {
+	return write.Operation == shard.OperationEdit && !write.hasVersionID && write.Versioning != shard.VersioningOff
+}
+
 // mayHaveStaleTarget reports whether write is an edit of the current version, and an undrained one may lie above target, which may be nil.
 func (write *pendingWrite) mayHaveStaleTarget(target *object.VersionInfo) bool {
 	return write.Operation == shard.OperationEdit && !write.hasVersionID && target != nil && target.Version.Epoch < write.Epoch

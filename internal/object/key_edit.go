@@ -29,7 +29,13 @@ const (
 	KeyEditIsSibling                               // With KeyEditIsCopy: it edits nothing, and keeps registers of Found, a copy that the preceding version did not find.
 	KeyEditIsBound                                 // It had a condition on the content, so it changes only versions with the bytes of Found, whose MD5 it has.
 	KeyEditFoundMultipart                          // Found is a multipart upload, so its self-copies have another ETag.
+	KeyEditDerivesFound                            // The row of Found lacks the edit, so Found gets it only as the target, and otherwise only loses grants.
 )
+
+// IsStoredAt reports whether the version at position has e in its own row, so that nothing is derived for it.
+func (e KeyEdit) IsStoredAt(position VersionID) bool {
+	return position == e.Found && e.Flags&KeyEditDerivesFound == 0
+}
 
 // keyEditMarker sorts after the hexadecimal digits of MakeKeyEditKey.
 const keyEditMarker = "k"

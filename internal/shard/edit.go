@@ -29,6 +29,9 @@ const (
 	EditHasDateCondition
 	// editBindsHeaders is EditBound for the headers alone. Only the shard sets it.
 	editBindsHeaders
+	// EditDerivesTarget says that the client has not seen the version that the edit finds. If that may be stale, only a key edit is stored.
+	// It is for the owner's unconditional edit of tags or the ACL in a versioned bucket, and needs release.VersionSettledKeys.
+	EditDerivesTarget
 )
 
 // editRecord runs an OperationEdit that changes only row.

@@ -63,6 +63,8 @@ func (w *Write) editCurrentVersion(tx *transaction, row *recordRow, result *Writ
 		needsKeyEdit = needsKeyEdit && w.hasKeyUnits() && found.HasContent() && registers != 0
 	}
 	switch {
+	case found.HasContent() && needsKeyEdit && w.EditFlags&EditDerivesTarget != 0:
+		return StatusApplied, w.writeDerivedEdit(tx, row, edit, registers, result)
 	case found.HasContent():
 		if needsKeyEdit && w.hasKeyUnits() && row.key.IsObject() {
 			write.EditFlags |= EditBound // Another null version that drains in need not be the target.
@@ -90,6 +92,33 @@ func (w *Write) editCurrentVersion(tx *transaction, row *recordRow, result *Writ
 		return StatusApplied, err
 	}
 	return StatusApplied, tx.settleKey(w.Key)
+}
+
+// writeDerivedEdit stores only edit, which found the version in row. That version shows it for as long as it is the target.
+func (w *Write) writeDerivedEdit(tx *transaction, row *recordRow, edit *keyEdit, editedRegisters object.Registers, result *WriteResult) error {
+	result.Version = tx.issueVersion()
+	edit.Flags |= object.KeyEditDerivesFound
+	if err := w.writeKeyEdit(tx, edit, editedRegisters); err != nil {
+		return err
+	}
+	key := w.Key.GetObjectKey()
+	pending, err := tx.getView().loadPending(key)
+	if err != nil {
+		return err
+	}
+	if pending.isStored { // The target may be a version that lacks its body.
+		var changes keyChanges
+		changes.recordChange(row, &row.Record)
+		return tx.settleChanges(key, changes)
+	}
+	// The latest edit targets the current version and changes no other. settleChanges would read every earlier edit to find that.
+	edit.target = edit.Found
+	record, derived := row.Record, row.Record
+	derived.Underived = nil // Otherwise the merge in applyTo would remove the earlier derived edits.
+	edit.applyTo(&derived, edit.Found)
+	record.RemoveDerivedEdits()
+	record.SetDerivedEdits(&derived)
+	return tx.storeMetadata(row.key, &record)
 }
 
 // bindToContent makes e the key edit of a bound write with flags. It returns those of registers that e writes in other versions.
@@ -342,7 +371,7 @@ func (e *keyEdit) findChange(version *object.Record, position object.VersionID) 
 	if delegation := version.ACL.Delegation; delegation != nil && version.ACL.Version.After(e.Version) {
 		version = &object.Record{ACL: delegation.Base} // e lies beneath the grantee's edit.
 	}
-	if position == e.Found || position.Version.After(e.Version) || !isTarget && (len(version.ACL.Grants) == 0 || position.Compare(e.Found) < 0) {
+	if e.IsStoredAt(position) || position.Version.After(e.Version) || !isTarget && (len(version.ACL.Grants) == 0 || position.Compare(e.Found) < 0) {
 		return change, 0
 	}
 	if change = e.record; !isTarget {

@@ -14,7 +14,7 @@ type editTree struct {
 	edits       keyEdits // Of this subtree.
 	left, right *editTree
 
-	targets      positionRange // Without those that equal the position that their edit found.
+	targets      positionRange // Without those that have their edit in their own row.
 	aclFound     positionRange // The positions that the edits of the ACL found.
 	commonGrants object.Grants // The permissions that all of those edits grant.
 }
@@ -44,7 +44,7 @@ func buildEditTree(edits keyEdits) *editTree {
 	case 0:
 	case 1:
 		edit := edits[0]
-		t.targets = positionRange{lowest: edit.target, highest: edit.target, isSet: edit.target != edit.Found}
+		t.targets = positionRange{lowest: edit.target, highest: edit.target, isSet: !edit.IsStoredAt(edit.target)}
 		t.aclFound = positionRange{lowest: edit.Found, highest: edit.Found, isSet: edit.record.ACL.Version == edit.Version}
 		t.commonGrants = edit.record.ACL.Grants
 	default:

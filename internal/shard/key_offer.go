@@ -111,7 +111,7 @@ func (v view) evaluateHistory(local *object.Record, offer *Offer, merged *object
 	hiddenSince, err := cache.findHiddenSince(v, position)
 	shown = new(*merged)
 	for _, edit := range edits {
-		if position != edit.Found && hiddenSince.After(edit.Version) {
+		if !edit.IsStoredAt(position) && hiddenSince.After(edit.Version) {
 			shown.SetVersions(edit.selectRegistersForContent(&merged.Content, position)&edit.record.FindNewerRegisters(shown), edit.Version)
 		}
 	}

@@ -280,8 +280,24 @@ func (m *Merge) mergeOffer(tx *transaction, offer *Offer, body rowstore.Body) (O
 		}
 	}
 	tx.buffers.keyChanges.recordChange(row, &merged)
+	if err := tx.recordShownState(row); err != nil {
+		return 0, err
+	}
 	if err := tx.replaceRecord(row, &merged, body); err != nil {
 		return 0, err
 	}
 	return effect.Outcome, tx.endCompletedUpload(offer.Key, content, nil)
+}
+
+// recordShownState gives loadRowBeforeMerge the stored state of row, from which mergeRecords has removed the derived edits that readers saw.
+func (tx *transaction) recordShownState(row *recordRow) error {
+	if tx.mergeTime == 0 || !tx.state.mayHaveSentinels() || !row.key.IsObjectOrVersion() || !row.Record.IsVisible() {
+		return nil
+	}
+	var shown recordRow
+	if err := shown.load(tx.getView(), row.key); err != nil {
+		return err
+	}
+	tx.loadRowBeforeMerge(&shown)
+	return nil
 }

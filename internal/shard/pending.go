@@ -137,7 +137,7 @@ func (v view) addPendingRevocations(key object.Key, edits keyEdits) (keyEdits, e
 		index, hasRow := slices.BinarySearchFunc(edits, deferred.Version, func(edit *keyEdit, version object.Version) int { return edit.Version.Compare(version) })
 		isMerged := hasRow && edits[index].getEditedRegisters() != 0 // See mergeInheritedRegisters.
 		if isKeyEdit && !isMerged && deferred.Version.After(v.state.Stable) {
-			deferred.Flags = deferred.Flags&(object.KeyEditFoundNull|object.KeyEditIsBound) | object.KeyEditOnlyRestricts
+			deferred.Flags = deferred.Flags&(object.KeyEditFoundNull|object.KeyEditIsBound|object.KeyEditDerivesFound) | object.KeyEditOnlyRestricts
 			edits = slices.Insert(edits, index, &keyEdit{KeyEdit: deferred, record: object.Record{Content: object.Content{MD5: offer.Record.Content.MD5}, ACL: offer.Record.ACL}, isPending: true})
 		}
 	}

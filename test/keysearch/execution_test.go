@@ -282,7 +282,15 @@ func (e *execution) runWrite(s *step) (isCommitted bool) {
 	if s.isMultipart && e.control.configuration.Load().ClusterVersion >= release.VersionSettledKeys { // Before, it is an upload.
 		request = e.startMultipartCopy(w, request)
 	}
+	isStrict := s.isStrict && e.control.configuration.Load().ClusterVersion >= release.VersionSettledKeys
+	if isStrict {
+		e.setConsistency(control.ConsistencyStrict)
+	}
 	response := e.sendRequest(cmp.Or(s.user, ownerName), request, w.namedID)
+	if isStrict {
+		e.setConsistency(control.ConsistencyAvailable)
+	}
+	w.derivesTarget = isStrict && w.versioning != "" && w.found.body != 0
 	e.checkWriteStatus(w, response, e.canPull)
 	if isCommitted = response.CheckStatus() == nil; isCommitted {
 		if s.action != actionPurge {
@@ -301,6 +309,10 @@ func (e *execution) runWrite(s *step) (isCommitted bool) {
 		e.reportViolation(propertyAvailability, "%s failed, and changed %v to %v", s.name, shown, e.shown[w.site])
 	}
 	return isCommitted
+}
+
+func (e *execution) setConsistency(consistency control.Consistency) {
+	e.control.applyCommand(control.SetBucketConsistency{Bucket: e.control.getBucket().GetReference(), Consistency: consistency})
 }
 
 // drainBacklogs delivers messages, the standby's first, until neither cluster has a backlog.

@@ -93,6 +93,7 @@ type committedWrite struct {
 
 	epoch                           object.Epoch
 	mayHaveVersions, mayBeUnsettled bool
+	derivesTarget                   bool // It is an edit in a strict, versioned bucket.
 	// reset is the self-copy that made a shared object private, if this write is that copy, repeats it, or restates the grants that it removed.
 	reset       *committedWrite
 	losesGrants bool // See describeCommittedCopy.
@@ -250,6 +251,11 @@ func (v *version) inheritFromSibling(sibling, source version) {
 func (s *singleStore) applyEdit(w *committedWrite, foundIndex int) {
 	// A cut from before the found version was added does not show which one the edit targets.
 	precedesFound := foundIndex == len(s.versions) && w.found.id != object.VersionID{}
+	if targetIndex := s.versions.findIndex(object.CurrentVersionID); w.derivesTarget && !precedesFound && targetIndex >= 0 {
+		s.editVersion(targetIndex, w)
+		s.restrictVersions(targetIndex+1, min(foundIndex+1, len(s.versions)), w) // Exception: a revocation reaches the found version.
+		return
+	}
 	// Exception: the found version changes too, and those between it and the target lose what the edit does not grant.
 	s.editVersion(foundIndex, w)
 	targetIndex := s.versions.findIndex(object.CurrentVersionID)

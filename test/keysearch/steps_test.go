@@ -65,6 +65,7 @@ type step struct {
 	copiesDigest  bool // A self-copy restates the digest header that the primary shows.
 	isMultipart   bool // A self-copy is a multipart upload.
 	isDocument    bool // An ACL edit has its grants in the body.
+	isStrict      bool // The bucket is strict during the request alone, so that the checker can read what the request has stored.
 	// position selects the primary's nth newest version, or the sender's nth message. Zero stands for no version ID.
 	position      int
 	isFromPrimary bool
@@ -94,6 +95,10 @@ func defineSteps() history {
 		{name: "delete@null", action: actionDelete, namesNull: true},
 		{name: "purge", action: actionPurge},
 		{name: "tag", action: actionSetTags},
+		{name: "strict-tag", action: actionSetTags, isStrict: true},
+		{name: "strict-set-private", action: actionSetACL, acl: aclPrivate, isStrict: true},
+		{name: "strict-set-public", action: actionSetACL, acl: aclPublic, isStrict: true},
+		{name: "strict-set-guest", action: actionSetACL, acl: aclGuest, isStrict: true},
 		{name: "enable", action: actionSetVersioning, status: control.VersioningEnabled},
 		{name: "suspend", action: actionSetVersioning, status: control.VersioningSuspended},
 		{name: "failover", action: actionFailOver},

@@ -74,6 +74,9 @@ func (c *checker) mayRefuse(w *committedWrite, response *s3client.Response, canP
 		isPeerWrite := func(other *committedWrite) bool { return other.site != w.site && other.label > c.cuts[0] }
 		return c.mayRefuseReplacedGrants(w) || (w.restatesReset() && slices.ContainsFunc(c.writes, isPeerWrite))
 	}
+	if w.isStrict && w.found.body == 0 { // It replaces NoSuchKey.
+		return string(response.FindElement("Code")) == "SlowDown"
+	}
 	isSettledByPull := canPull && string(response.Header.Peek(pulledHeader)) != "incomplete" && !c.hasSkippedEpoch
 	switch {
 	case string(response.FindElement("Code")) != "SlowDown" || !w.mayBeUnsettled || isSettledByPull:

@@ -3,7 +3,6 @@ package simulation
 import (
 	"bytes"
 	"crypto/md5"
-	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -14,7 +13,6 @@ import (
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/operator"
-	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/tools/chaos"
 	"github.com/epochstore/epochstore/internal/tools/s3client"
@@ -210,11 +208,26 @@ func TestEditInAStrictBucketChangesNoNoncurrentVersion(t *testing.T) {
 		})
 		f.otherUser.requireContent(topology.ClusterB, "photo", "unshipped")
 		acl := f.requireStatus(topology.ClusterB, makeRequest(http.MethodGet, "photo", "acl=&"+shipped, ""), http.StatusOK, "a GET of the ACL")
-		var violation error
 		if bytes.Contains(acl.Body, []byte("AllUsers")) {
-			violation = errors.New("the edit also shared a version that was noncurrent before the failover")
+			f.t.Error("the edit also shared a version that was noncurrent before the failover")
 		}
-		knownbug.ExpectFailure(f.t, "strict7-03", violation)
+	})
+}
+
+func TestEditInAStrictBucketReachesTheFoundVersionAsItsTargetOrAsARevocation(t *testing.T) {
+	runStrictTest(t, func(f versionFixture) {
+		f.enableVersioning()
+		f.putWithACL(topology.ClusterA, s3client.Request{Key: "unchanged", Body: []byte("shipped")}, "private")
+		shipped := f.putWithACL(topology.ClusterA, s3client.Request{Key: "replaced", Body: []byte("shipped")}, "public-read")
+		f.runFailback(func(topology.Site) { f.putResource("replaced", "", "unshipped") }, func(b topology.Site) {
+			f.putWithACL(b, s3client.Request{Key: "unchanged", Query: "acl="}, "public-read")
+			f.putWithACL(b, s3client.Request{Key: "replaced", Query: "acl="}, "private")
+		})
+		f.setConsistency(control.ConsistencyAvailable) // The standby serves only such a bucket.
+		for _, site := range topology.Clusters {
+			f.otherUser.requireContent(site, "unchanged", "shipped")
+			f.otherUser.requireAnswers(site, http.StatusForbidden, makeRequest(http.MethodGet, "replaced", shipped, ""))
+		}
 	})
 }
 

@@ -18,7 +18,7 @@ func TestStorageTestsCatchDefects(t *testing.T) {
 		"a damaged replica trusts a bare quorum": {patch{
 			"internal/multiraft/confirmation.go",
 			"case r.mayLackCommittedTail(summary):",
-			"case r.state.isDamaged && summary.membership.hasQuorum(r.hasReplied):\nisConfirmed = true\ncase r.mayLackCommittedTail(summary):",
+			"case r.state.isDamaged && summary.membership.hasQuorum(func(node topology.NodeID) bool { return node == r.self || r.hasReplied(node) }):\nisConfirmed = true\ncase r.mayLackCommittedTail(summary):",
 		}, "./internal/multiraft", "TestReplicaThatLostItsLastEntryWaitsForTheOtherCopy", "expected no leader"},
 		"a damaged replica trusts a bare quorum during an upgrade": {patch{
 			"internal/multiraft/confirmation.go",

@@ -72,7 +72,7 @@ func (w *committedWrite) restatesDigest() bool { return w.copiesDigest && w.foun
 func (c *checker) mayRefuse(w *committedWrite, response *s3client.Response, canPull bool) bool {
 	if response.Header.StatusCode() == http.StatusPreconditionFailed { // The drain may just have replaced the restated grants.
 		isPeerWrite := func(other *committedWrite) bool { return other.site != w.site && other.label > c.cuts[0] }
-		return c.mayRefuseReplacedGrants(w) || (w.restatesReset() && slices.ContainsFunc(c.writes, isPeerWrite))
+		return c.mayRefuseReplacedGrants(w) || (w.restatesReset() && c.replaced[w.site].hasReceived && slices.ContainsFunc(c.writes, isPeerWrite))
 	}
 	if w.isStrict && w.found.body == 0 { // It replaces NoSuchKey.
 		return string(response.FindElement("Code")) == "SlowDown"

@@ -13,4 +13,4 @@ With a1 restored too, the shard was stale and the epoch stayed undrained. A rest
 
 **Fix.** An empty peer is not current.
 
-This follows from the code, and was not run: if the shard starts without the control group, the empty replica catches up, and the restored one then restarts before its watermarks arrive, that one no longer sees the empty disk.
+A shard that started without the control group bypassed this: [fixes7-02](bug-fixes7-02.md).

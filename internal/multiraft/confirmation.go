@@ -63,6 +63,8 @@ type probeReply struct {
 type confirmation struct {
 	nonce      uint64
 	lastAtOpen EntryID
+	// lastChangeIndexAtOpen is the index of the last committed membership change in the log, or zero.
+	lastChangeIndexAtOpen uint64
 	// isEmpty means that the disk held neither an entry nor a term. One with only a term has been confirmed
 	// before, and may have voted in the group's first election without receiving the winner's entry.
 	isEmpty  bool
@@ -166,7 +168,7 @@ func (r *replica) sendProbes() {
 }
 
 func (r *replica) handleProbe(from topology.NodeID, request probe) {
-	if request.incarnation != r.getIncarnation() {
+	if request.incarnation != r.getIncarnation() || r.isReplayingMembership() {
 		return
 	}
 	status := r.node.BasicStatus()
@@ -291,7 +293,7 @@ func (r *replica) confirmIfPossible() {
 	if c.isConfirmed || r.state.isStale || !isWatermarkKnown && !r.loop.areWatermarksUnavailable {
 		return
 	}
-	if r.isReplayingControlLog() {
+	if r.isReplayingMembership() {
 		return
 	}
 	summary, committed := r.summarizeReplies(), r.log.getID(r.hardState.Commit)
@@ -324,10 +326,10 @@ func (r *replica) confirmIfPossible() {
 	}
 }
 
-// isReplayingControlLog reports whether a replica of the control group has yet to apply committed entries of its own log. Its membership is
-// then that of its last checkpoint, and replies that intersect the quorums of that one need not intersect those of the current one.
-func (r *replica) isReplayingControlLog() bool {
-	return r.group.id.IsControl() && r.applied.entry.Index < min(r.hardState.Commit, r.log.getLastIndex())
+// isReplayingMembership reports whether the replica has yet to apply a committed membership change of its own log. Replies that intersect
+// the quorums of its outdated membership need not intersect the current ones, so it is not confirmed and answers no probe.
+func (r *replica) isReplayingMembership() bool {
+	return r.applied.entry.Index < r.confirmation.lastChangeIndexAtOpen
 }
 
 // reportGroupBehind sets isGroupBehind and logs message, once every voter has replied.
@@ -343,6 +345,9 @@ func (r *replica) completeConfirmation(summary replySummary, isBehind bool) {
 	c := &r.confirmation
 	summary.term = r.getConfirmedTerm(summary)
 	c.isConfirmed, c.isGroupBehind, c.confirmedTick = true, false, r.loop.tick
+	if isBehind {
+		r.inheritRestoredState(summary.membership)
+	}
 	c.hasRestoredQuorum = r.mayHaveRestoredQuorum(summary.membership)
 	c.groupLast, c.voteFloor, c.termFloor = summary.last, summary.last, summary.term
 	if _, isWatermarkKnown := r.getStoredWatermark(); !isWatermarkKnown && r.state.baseline.isZero() {

@@ -77,6 +77,16 @@ func (l *entryLog) contains(id EntryID) bool {
 	return id == l.base || entry != nil && entry.term == id.Term
 }
 
+// findLastMembershipChange returns the index of the last retained membership change at or below maxIndex, or zero.
+func (l *entryLog) findLastMembershipChange(maxIndex uint64) uint64 {
+	for index := min(maxIndex, l.getLastIndex()); index > l.base.Index; index-- {
+		if l.getEntry(index).entryType == raftpb.EntryConfChangeV2 {
+			return index
+		}
+	}
+	return 0
+}
+
 func (l *entryLog) appendEntry(entry logEntry) {
 	l.entries = append(l.entries, entry)
 	l.cachedBytes += len(entry.data)

@@ -45,7 +45,7 @@ type persistentState struct {
 	hasLostWrites bool
 	// hasStoppedGracefully is set from a graceful stop until the next confirmation.
 	hasStoppedGracefully bool
-	// isRestored is set from a start with Options.IsDiskRestored until tickRestored finds the replica verified.
+	// isRestored is set from a start with Options.IsDiskRestored, or by inheritRestoredState, until tickRestored finds the replica verified.
 	isRestored bool
 }
 

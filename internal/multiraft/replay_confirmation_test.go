@@ -38,3 +38,43 @@ func TestControlVotersAreNotConfirmedUnderTheMembershipOfTheirCheckpoint(t *test
 		c.verify(sevenVoters...)
 	})
 }
+
+// node2 missed the move of its replica to node3. Its reply and that of node1 intersect every quorum only of the voters before the move.
+func TestRestoredReplicaOfAShardIsNotConfirmedUnderTheMembershipOfACheckpoint(t *testing.T) {
+	for name, isBackupBeforeMove := range map[string]bool{"own checkpoint": false, "checkpoint of a peer": true} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 0, threeNodes, func(c *testCluster) {
+				c.verify(threeNodes...) // A stalled replay stops at this command, before the change of the membership.
+				time.Sleep(time.Second)
+				backup := c.copyDisk(node0)
+				c.crash(node2)
+				c.start(node3)
+				voters := []topology.NodeID{node0, node1, node3}
+				c.assign(voters...)
+				c.waitUntil("the move has ended", func() bool { return slices.Equal(c.getGroup(node1).GetStatus().Voters, voters) })
+				c.verify(voters...)
+				time.Sleep(time.Second)
+				if !isBackupBeforeMove {
+					backup = c.copyDisk(node0)
+				}
+				c.crash(node1)
+				c.write(5)
+				c.crash(node0, node3)
+
+				c.nodes[node0].isApplyStalled.Store(!isBackupBeforeMove)
+				c.nodes[node1].isApplyStalled.Store(true)
+				c.restoreFiles(node0, backup)
+				c.start(node1)
+				c.assignment.Replicas = threeNodes // The stored configuration of node2 precedes the move.
+				c.start(node2)
+				c.assignment.Replicas = voters
+				time.Sleep(2 * time.Second)
+				c.nodes[node0].isApplyStalled.Store(false)
+				c.nodes[node1].isApplyStalled.Store(false)
+				c.expectNoLeader()
+				c.start(node3)
+				c.verify(voters...)
+			})
+		})
+	}
+}

@@ -88,6 +88,7 @@ func openReplica(host *Host, id GroupID, stored *storedReplica) (*replica, error
 		confirmation: newConfirmation(findLater(stored.log.getLast(), stored.salvage.last), stored.hardState.Term),
 	}
 	r.confirmation.followsGracefulStop = stored.state.hasStoppedGracefully && !stored.state.isDamaged
+	r.confirmation.lastChangeIndexAtOpen = r.log.findLastMembershipChange(r.hardState.Commit)
 	r.applier = newApplier(r)
 	r.suspendVotes()
 	if r.node, err = raft.NewRawNode(r.newRaftConfig()); err != nil {

@@ -67,6 +67,17 @@ func (r *replica) mayHaveRestoredQuorum(voters membership) bool {
 	return r.state.isRestored && !r.group.id.IsControl() && !voters.intersectsQuorums(r.self, isCurrent)
 }
 
+// inheritRestoredState marks a replica that has lost entries as restored, if it is about to catch up from a restored voter without its watermarks.
+// It would otherwise count as current afterwards, and form a quorum with the third replica whatever the watermarks show.
+func (r *replica) inheritRestoredState(voters membership) {
+	_, isWatermarkKnown := r.getStoredWatermark()
+	isRestored := func(peer topology.NodeID) bool { return r.confirmation.replies[peer].isRestored }
+	if !isWatermarkKnown && slices.ContainsFunc(voters.voters, isRestored) {
+		r.state.isRestored = true
+		r.saveState()
+	}
+}
+
 // checkRestoredQuorum stops a replica that was confirmed before its watermarks proved to be incomplete.
 func (r *replica) checkRestoredQuorum() {
 	if r.loop.areWatermarksIncomplete && r.confirmation.hasRestoredQuorum && !r.state.isStale {

@@ -117,27 +117,69 @@ func TestRestoredQuorumOfAShardStartsOnlyWithCompleteWatermarks(t *testing.T) {
 	}
 }
 
-// node0 and node1 have both lost the writes that node2 missed, so the start of the shard would let its epoch drain without them.
+// startRestoredBesideEmpty starts node0 on restored files and node1 on an empty disk. Both have lost the writes that node2 missed, and no watermark shows that.
+func (c *testCluster) startRestoredBesideEmpty(isControlReachable bool) {
+	c.verify(threeNodes...)
+	c.crashWhenIdle(threeNodes...)
+	backup := c.copyDisk(node0)
+	c.start(node0, node1)
+	c.write(10)
+	c.crash(node0, node1)
+	for _, node := range c.nodes {
+		node.watermarks = Watermarks{}
+	}
+	clear(c.voterMarks)
+	c.isControlReachable, c.areWatermarksIncomplete = isControlReachable, isControlReachable
+	c.nodes[node1].disk = vfs.NewCrashableMem()
+	c.restoreFiles(node0, backup)
+	c.start(node1, node2)
+	time.Sleep(5 * time.Second)
+}
+
+// The start of the shard would let its epoch drain without the lost writes.
 func TestRestoredReplicaBesideAnEmptyOneStartsNoShardWithIncompleteWatermarks(t *testing.T) {
 	runCluster(t, 0, threeNodes, func(c *testCluster) {
-		c.verify(threeNodes...)
-		c.crashWhenIdle(threeNodes...)
-		backup := c.copyDisk(node0)
-		c.start(node0, node1)
-		c.write(10)
-		c.crash(node0, node1)
-		for _, node := range c.nodes {
-			node.watermarks = Watermarks{}
-		}
-		clear(c.voterMarks)
-		c.areWatermarksIncomplete = true
-		c.nodes[node1].disk = vfs.NewCrashableMem()
-		c.restoreFiles(node0, backup)
-		c.start(node1, node2)
-		time.Sleep(5 * time.Second)
+		c.startRestoredBesideEmpty(true)
 		c.expectNoLeader()
 		if status := c.getGroup(node0).GetStatus(); !status.IsStale {
 			c.t.Errorf("node0 has the status %+v, expected IsStale", status)
 		}
 	})
+}
+
+// node1 catches up before the watermarks arrive. It must neither form a quorum with node2 then, nor count as current at the next start of node0.
+func TestRestoredReplicaBesideAnEmptyOneIsCheckedByLateWatermarks(t *testing.T) {
+	for name, test := range map[string]struct{ restartsRestoredNode, areWatermarksIncomplete bool }{
+		"complete":                   {},
+		"incomplete":                 {areWatermarksIncomplete: true},
+		"incomplete after a restart": {restartsRestoredNode: true, areWatermarksIncomplete: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 0, threeNodes, func(c *testCluster) {
+				c.startRestoredBesideEmpty(false)
+				c.waitForLeader(node0) // A forced failover needs a shard with a leader.
+				if test.restartsRestoredNode {
+					c.crash(node0)
+					c.start(node0)
+					time.Sleep(5 * time.Second)
+				}
+				for _, id := range threeNodes {
+					if test.areWatermarksIncomplete {
+						c.getHost(id).MarkWatermarksIncomplete()
+					}
+					c.getHost(id).ConfirmWatermarks(Watermarks{})
+				}
+				time.Sleep(5 * time.Second)
+				if !test.areWatermarksIncomplete {
+					c.waitForLeader(node0)
+					c.waitUntil("every replica is verified", func() bool {
+						return c.hasStatus(threeNodes, func(status Status) bool { return !status.IsRestored })
+					})
+					return
+				}
+				c.expectNoLeader()
+				c.waitUntil("node0 is stale", func() bool { return c.getGroup(node0).GetStatus().IsStale })
+			})
+		})
+	}
 }

@@ -12,5 +12,5 @@ The seed destroys the standby, and crashes the witness 59 ms later for 1.7 s. Th
 The primary cannot tell that from a history in which they promoted the standby and the witness was then rolled back, so it does not confirm the witness.
 That is the [two-fault limit](../docs/replicas.md#the-two-fault-limit), and waiting is right. But `status` only said to start the destroyed nodes. It now names the forced failover too.
 
-The test was wrong to expect a rebuild without that command. It now forces the primary if the rebuild finds no leader, the witness crashed within a second of the loss, and `status`
+The test was wrong to expect a rebuild without that command. It now forces the primary if the rebuild finds no leader after every fault has ended, the witness crashed within a second of the loss, and `status`
 names the command. Every other run must succeed without it, as before. Delaying the faults would also have passed, but would have left this case untested.

@@ -28,6 +28,7 @@ type injector struct {
 	shape  layout
 
 	preferredSite topology.Site // Of drawRunningMachines.
+	isUndisturbed bool          // Every fault of runInterrupted had ended before its current attempt.
 }
 
 type fault func(*injector)

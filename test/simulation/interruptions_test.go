@@ -51,7 +51,7 @@ func (i *injector) runInterrupted(name string, site topology.Site, otherFault fa
 
 	i.sleepUpTo(time.Second)
 	for failureCount := 0; ; time.Sleep(pastLease) {
-		isUndisturbed := isClosed(faultsEnded)
+		i.isUndisturbed = isClosed(faultsEnded)
 		i.logEvent("run %s for cluster %s", name, site)
 		err := run(newRecoveryContext(i.t), operator.New(i.operatorTransport, i.config.GetNodes()))
 		i.logEvent("%s returned %v", name, err)
@@ -59,7 +59,7 @@ func (i *injector) runInterrupted(name string, site topology.Site, otherFault fa
 			skipsRemainingFaults.Store(i.random.IntN(2) == 0) // They would give repairs the time to hide a false claim.
 			return
 		}
-		if isUndisturbed {
+		if i.isUndisturbed {
 			if failureCount++; failureCount > 1 {
 				i.t.Fatalf("%s fails without a fault: %v", name, err)
 			}

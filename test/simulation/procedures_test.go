@@ -273,7 +273,8 @@ func (p *procedureRun) rebuildStandby() {
 	}
 	p.runInterrupted("rebuild", site, startOldNodes, func(ctx context.Context, o *operator.Operator) error {
 		err := o.Rebuild(ctx, site, nodes, false)
-		if errors.Is(err, control.ErrUnavailable) && hasWitnessStoppedWithCluster.Load() && p.hasProblemDetail(formatForceCommand(site)) {
+		isBlocked := p.isUndisturbed && errors.Is(err, control.ErrUnavailable) // During a fault, the group may yet elect a leader.
+		if isBlocked && hasWitnessStoppedWithCluster.Load() && p.hasProblemDetail(formatForceCommand(site)) {
 			hasForced = true
 			p.t.Logf("the witness stopped together with cluster %s, so the rebuild needs a forced failover", site)
 			if err = p.forceFailoverWithout(ctx, o, site, nodes); err == nil {

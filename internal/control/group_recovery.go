@@ -12,8 +12,9 @@ import (
 // RecoverGroup returns the first Configuration of a new control group on the members
 // that are not in stopped, with a new epoch of the primary pending. generation is as for ForceFailoverAfter.
 //
-// Every running voter stays a voter, and destroys its old replica when it adopts the result. So once
-// the new group has a leader, the old one has no quorum among the running nodes and renews no lease.
+// Every running voter stays a voter, and destroys its old replica when it adopts the result. A quorum of the new group can leave five of the nine
+// old votes, but its empty replicas are confirmed only once all but two voters have adopted it, and two have at most four votes. So once
+// the new group has a leader, the old one renews no lease. DepartingVoters are not covered: see journal/bug-fixes7-03.md.
 func (c *Configuration) RecoverGroup(generation uint32, stopped []topology.NodeID) (*Configuration, error) {
 	if c.ClusterVersion < release.VersionKeyUnits {
 		return nil, newInvalidError("the cluster version is %d, expected at least %d; stop one cluster and use failover --force", c.ClusterVersion, release.VersionKeyUnits)

@@ -1,11 +1,15 @@
 package coordinator
 
 import (
+	"context"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
+	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -30,5 +34,49 @@ func TestRecoveredGroupWaitsForTheLeasesOfTheOldOne(t *testing.T) {
 		require.NoError(t, d.getNode(witness, 0).Adopt(recovered))
 		d.waitUntil("the new epoch is active", func(c *control.Configuration) bool { return c.Epoch == recovered.Pending.Epoch })
 		d.checkLeases()
+	})
+}
+
+// findLeaseBesideRecoveredGroup delivers a recovery of base to all nodes but a3, b1, b2 and the witness, which have five of the nine old
+// votes and are cut off from the others. It returns an error if a3 then holds a lease of the old group while the new epoch is active.
+func (d *deployment) findLeaseBesideRecoveredGroup(base *control.Configuration) error {
+	holder := topology.NewNodeID(a, 3)
+	missed := []topology.NodeID{holder, topology.NewNodeID(b, 1), topology.NewNodeID(b, 2), topology.NewNodeID(witness, 0)}
+	adopters := control.SubtractNodes(base.ListMemberIDs(), missed)
+	d.network.Partition(adopters, missed)
+	recovered := require.Value(base.RecoverGroup(0, nil))
+	for _, id := range adopters {
+		require.NoError(d.t, d.running[id].Adopt(recovered))
+	}
+	time.Sleep(30 * time.Second)
+	noWait, cancel := context.WithCancel(d.t.Context())
+	cancel()
+	if epoch := d.getNode(a, 0).GetConfiguration().Epoch; epoch != base.Epoch && d.running[holder].ConfirmWrite(noWait, base.Epoch) == nil {
+		return fmt.Errorf("node %s holds a lease for epoch %d while epoch %d is active", holder, base.Epoch, epoch)
+	}
+	return nil
+}
+
+// The four voters that adopt the recovery are a quorum of the new group, but too few to confirm each other.
+func TestRecoveredGroupDoesNotLeadWhileFiveOldVotesMissedTheCommand(t *testing.T) {
+	runTest(t, control.InitialOptions{DisableAutomaticFailover: true}, func(t *testing.T, d *deployment) {
+		require.NoError(t, d.findLeaseBesideRecoveredGroup(d.waitUntil("the witness is weighted", hasThreeVotesAtEachSite)))
+	})
+}
+
+// The vote of b2 is about to move to b3, so only two of the three old voters that miss the command are voters of the new group.
+func TestRecoveredGroupDoesNotLeadBesideADepartingVoter(t *testing.T) {
+	runTest(t, control.InitialOptions{DisableAutomaticFailover: true}, func(t *testing.T, d *deployment) {
+		settled := d.waitUntil("the witness is weighted", hasThreeVotesAtEachSite)
+		departing, joining := topology.NewNodeID(b, 2), topology.NewNodeID(b, 3)
+		for _, id := range settled.Voters {
+			d.network.Cut(id, joining) // It must not catch up as a learner.
+		}
+		voters := slices.Sorted(slices.Values(append(control.SubtractNodes(settled.Voters, []topology.NodeID{departing}), joining)))
+		_, err := d.Submit(t.Context(), control.SetVoters{Revision: settled.Revision, Voters: voters, IsWitnessWeighted: true})
+		require.NoError(t, err)
+		base := d.waitUntil("b2 is departing", func(c *control.Configuration) bool { return slices.Contains(c.DepartingVoters, departing) })
+		d.network.Heal()
+		knownbug.ExpectFailure(t, "fixes7-03", d.findLeaseBesideRecoveredGroup(base))
 	})
 }

@@ -44,6 +44,9 @@ type Options struct {
 	SegmentSize int
 	MemoryBytes int
 	MinCellSize int // Overrides the default of packstore.Options.
+
+	// OnShardViolation is nil except in tests. It is the argument of shard.Shard.WithViolationHandler.
+	OnShardViolation func(error)
 }
 
 func (o *Options) getIdentity() identity {

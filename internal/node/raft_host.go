@@ -87,7 +87,7 @@ func (n *Node) newStateMachine(id multiraft.GroupID) multiraft.StateMachine {
 	if id.IsControl() {
 		return n.control.NewStateMachine()
 	}
-	return shard.New(n.options.ID.GetSite()).WithPackReader(packReader{n})
+	return shard.New(n.options.ID.GetSite()).WithPackReader(packReader{n}).WithViolationHandler(n.options.OnShardViolation)
 }
 
 func listCommandBodies(id multiraft.GroupID, command []byte) []multiraft.CommandBody {

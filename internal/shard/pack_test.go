@@ -3,7 +3,6 @@ package shard
 import (
 	"context"
 	"fmt"
-	"maps"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -70,26 +69,16 @@ func (p *testPacker) planRelocation() (*CommitPack, *RelocateBodies) {
 	return commit, command
 }
 
+// requireCountersMatchRows also checks the reads of the pack table. Every pack has a fragment on disk 1.
 func (p *testPacker) requireCountersMatchRows() {
-	expected, actual := map[uint64][2]int64{}, map[uint64][2]int64{}
-	for _, body := range p.listBodies() {
-		if extent := body.Body.Packed; body.Body.IsPacked() {
-			expected[extent.Pack] = [2]int64{expected[extent.Pack][0] + 1, expected[extent.Pack][1] + int64(extent.Length)}
-		}
-	}
-	totals, err := p.GetPackTotals()
-	require.NoError(p.t, err)
-	sums := PackTotals{LastNumber: totals.LastNumber}
-	require.NoError(p.t, p.ScanPackUsages(0, func(usage *PackUsage) bool {
-		sums.PackCount, sums.BodyBytes, sums.LiveBytes = sums.PackCount+1, sums.BodyBytes+usage.GetBodyBytes(), sums.LiveBytes+usage.LiveBytes
-		if usage.ReferenceCount != 0 || !usage.IsOpen {
-			actual[usage.Number] = [2]int64{usage.ReferenceCount, usage.LiveBytes}
-		}
+	require.NoError(p.t, p.CheckCounters())
+	totals, usageCount := require.Value(p.GetPackTotals()), int64(0)
+	require.NoError(p.t, p.ScanPackUsages(0, func(*PackUsage) bool {
+		usageCount++
 		return true
 	}))
-	onDisk, err := p.ListPacksOnDisk(1, 0, 1000)
-	if err != nil || !maps.Equal(actual, expected) || sums != totals || int64(len(onDisk)) != totals.PackCount {
-		p.t.Fatalf("usages are %v, totals %+v and disk 1 has %v (error %v); the rows give %v", actual, totals, onDisk, err, expected)
+	if onDisk := require.Value(p.ListPacksOnDisk(1, 0, 1000)); int64(len(onDisk)) != totals.PackCount || usageCount != totals.PackCount {
+		p.t.Fatalf("disk 1 has the packs %v, and %d packs have a usage, expected %d of each", onDisk, usageCount, totals.PackCount)
 	}
 }
 

@@ -132,6 +132,9 @@ func (tx *transaction) replaceRecord(row *recordRow, record *object.Record, body
 
 // removeRecord deletes row without leaving a tombstone.
 func (tx *transaction) removeRecord(row *recordRow) error {
+	if tx.onViolation != nil {
+		tx.checkRemoval(row)
+	}
 	tx.batch.Delete(row.rowKey)
 	tx.setUsage(row, BucketUsage{})
 	return tx.releaseContent(row)

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 
@@ -28,9 +29,12 @@ var testKey = object.Key{Bucket: 1, Name: "photo"}
 // testReplica is a shard on a real log and row store, without Raft.
 type testReplica struct {
 	*Shard
-	t        testingT
-	log      *segmentlog.Log
-	sequence uint64
+	t         testingT
+	log       *segmentlog.Log
+	sequence  uint64
+	violation error // Of an invariant. It fails the test after its batch, so that the counters are complete.
+
+	ignoresInvariants bool
 }
 
 func newTestReplica(t testingT, cluster topology.Site) *testReplica {
@@ -43,10 +47,20 @@ func newTestReplica(t testingT, cluster topology.Site) *testReplica {
 		require.NoError(t, store.Close())
 		require.NoError(t, log.Close())
 	})
-	replica := &testReplica{Shard: New(cluster), t: t, log: log}
-	require.NoError(t, replica.Load(store.OpenTable(0)))
+	replica := &testReplica{t: t, log: log}
+	replica.loadShard(cluster, store.OpenTable(0))
+	t.Cleanup(func() {
+		if !replica.ignoresInvariants {
+			require.NoError(t, replica.CheckCounters())
+		}
+	})
 	replica.run(&AdvanceEpoch{Epoch: 1})
 	return replica
+}
+
+func (r *testReplica) loadShard(cluster topology.Site, table *rowstore.Table) {
+	r.Shard = New(cluster).WithViolationHandler(func(err error) { r.violation = errors.Join(r.violation, err) })
+	require.NoError(r.t, r.Load(table))
 }
 
 // run validates and applies one command, as a node does, and returns its result.
@@ -75,14 +89,15 @@ func (r *testReplica) runBatch(encoded ...[]byte) (commands []multiraft.Command)
 		require.NoError(r.t, r.Apply(batch, commands))
 	}()
 	r.Publish()
+	if !r.ignoresInvariants {
+		require.NoError(r.t, r.violation)
+	}
 	return commands
 }
 
 // reload discards the state cached in memory, as a restart does.
 func (r *testReplica) reload() {
-	table := r.table.Load()
-	r.Shard = New(r.cluster)
-	require.NoError(r.t, r.Load(table))
+	r.loadShard(r.cluster, r.table.Load())
 }
 
 // write applies w as a new request in the logged epoch, on testKey by default.

@@ -27,6 +27,8 @@ type Shard struct {
 	cluster    topology.Site
 	packReader pack.Reader
 	table      atomic.Pointer[rowstore.Table]
+	// onViolation is nil except in tests. See WithViolationHandler.
+	onViolation func(error)
 
 	// Only Load, Apply and Publish, which never run concurrently, use these.
 	state    state
@@ -93,7 +95,7 @@ func (s *Shard) Apply(batch *rowstore.Batch, commands []multiraft.Command) error
 		if err != nil {
 			return err
 		}
-		tx.clusterVersion, tx.hold, tx.bodyData = 0, holdRule{}, bodies
+		tx.command, tx.clusterVersion, tx.hold, tx.bodyData = command, 0, holdRule{}, bodies
 		tx.bodies = entry.Location.Slice(len(entry.Data)-len(bodies), len(bodies))
 		if entry.Result, err = command.apply(&tx); err != nil {
 			return fmt.Errorf("apply %T: %w", command, err)
@@ -109,6 +111,9 @@ func (s *Shard) Apply(batch *rowstore.Batch, commands []multiraft.Command) error
 
 // Publish makes the state of the last Apply visible to readers.
 func (s *Shard) Publish() {
+	if s.onViolation != nil {
+		s.checkStateChange()
+	}
 	s.published.Store(s.state.clone())
 	s.emptyRanges.markCommitted()
 }

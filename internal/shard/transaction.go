@@ -21,6 +21,7 @@ import (
 type transaction struct {
 	*Shard
 	batch           *rowstore.Batch
+	command         Command                // The current one.
 	bodies          segmentlog.Location    // The current command's bodies.
 	bodyData        []byte                 // The bytes at bodies.
 	clusterVersion  release.ClusterVersion // Of the current Write; zero for other commands.
@@ -89,6 +90,9 @@ func (tx *transaction) setValue(key []byte, value msgp.Marshaler) {
 }
 
 func (tx *transaction) setRow(key []byte, value msgp.Marshaler, body rowstore.Body) {
+	if tx.onViolation != nil {
+		tx.checkRowWrite(key, value)
+	}
 	tx.buffers.value = codec.Append(tx.buffers.value[:0], value)
 	tx.batch.Set(key, tx.buffers.value, body)
 }

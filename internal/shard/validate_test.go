@@ -57,6 +57,7 @@ func TestEveryValidatedCommandApplies(t *testing.T) {
 	constructors := slices.DeleteFunc(slices.Clone(commandConstructors[:]), func(constructor func() Command) bool { return constructor == nil })
 	for seed := range uint64(20) {
 		random, replica := rand.New(rand.NewPCG(seed, 0)), newTestReplica(t, topology.ClusterA)
+		replica.ignoresInvariants = true // They depend on commands that agree with the state, such as a stable version that has been shipped.
 		for range 2000 {
 			command := constructors[max(0, random.IntN(len(constructors)+9)-9)]() // The first is Write, which gets ten shares.
 			fillRandomly(random, reflect.ValueOf(command).Elem(), 0)

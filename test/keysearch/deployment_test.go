@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -46,6 +47,8 @@ type deployment struct {
 	control  *controlGroup
 	link     link
 	clusters map[topology.Site]*cluster
+
+	lastHistory atomic.Value // The candidate that runHistory has started last, for error messages.
 }
 
 type cluster struct {
@@ -90,8 +93,9 @@ func (d *deployment) startCluster(endpoint *transport.Transport) *cluster {
 	}
 	packs.SetMembers(members)
 
-	c := &cluster{shard: shard.New(id.GetSite()).WithPackReader(packs)}
 	onFatal := func(err error) { d.t.Errorf("node %s: %v", id, err) }
+	onViolation := func(err error) { d.t.Errorf("node %s, in or after the history %q: %v", id, d.lastHistory.Load(), err) }
+	c := &cluster{shard: shard.New(id.GetSite()).WithPackReader(packs).WithViolationHandler(onViolation)}
 	log := require.Value(segmentlog.Open(segmentlog.Options{FS: files, Directory: "log", OnFatal: onFatal, SegmentSize: 256 << 10, CacheBytes: 1 << 20}))
 	rows := require.Value(rowstore.Open(rowstore.Options{FS: files, Directory: "index", Log: log, Logger: logger, OnFatal: onFatal, MemoryBytes: 16 << 20}))
 	host := require.Value(multiraft.Open(multiraft.Options{
@@ -112,6 +116,9 @@ func (d *deployment) startCluster(endpoint *transport.Transport) *cluster {
 	host.SetGroups([]multiraft.Assignment{{Replicas: replicas, InitialReplicas: replicas}})
 	host.ConfirmWatermarks(nil)
 	d.t.Cleanup(func() {
+		if err := c.shard.CheckCounters(); err != nil {
+			onViolation(err)
+		}
 		maintainer.Close()
 		replicator.Close()
 		_ = endpoint.Close()

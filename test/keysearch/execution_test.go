@@ -62,6 +62,7 @@ func (d *deployment) startExecution(setup history, isTracing bool) *execution {
 
 // runHistory runs setup and ships it, runs steps, and drains. It checks both clusters after every step and message.
 func (d *deployment) runHistory(setup, steps history, isTracing bool) (result outcome) {
+	d.lastHistory.Store(candidate{setup: setup, steps: steps})
 	e, hasEffect := d.startExecution(setup, isTracing), true
 	for _, s := range steps {
 		hasEffect = e.runStep(s)

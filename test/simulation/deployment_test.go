@@ -153,6 +153,7 @@ func startDeployment(t *testing.T, shape layout) *deployment {
 	d.operatorTransport = operatorTransport
 	d.admin, d.operator = admin.NewClient(operatorTransport, d.config.GetNodes()), operator.New(operatorTransport, d.config.GetNodes())
 	t.Cleanup(func() {
+		d.checkShardCounters()
 		require.NoError(t, operatorTransport.Close())
 		for _, m := range d.machines {
 			m.stop(0)

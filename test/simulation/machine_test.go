@@ -106,6 +106,8 @@ func (m *machine) start() {
 		Now:            func() time.Time { return time.Now().Add(time.Duration(m.clockOffset.Load())) },
 		MemoryBytes:    nodeMemoryBytes,
 		MinCellSize:    minCellSize,
+
+		OnShardViolation: m.reportShardViolation,
 	})
 	if m.isRemovedBy(err) {
 		return

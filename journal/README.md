@@ -31,6 +31,7 @@ time, so its names and figures may be out of date. The [manual](../README.md#doc
 | [deployment-clock](deployment-clock.md) | One clock for the dates of writes and epochs |
 | [operator-steps](operator-steps.md) | Asking the operator where the nodes lack evidence |
 | [one-node-short](one-node-short.md) | Draining without a node that is lost for good |
+| [cost-of-the-rules](cost-of-the-rules.md) | What held copies and replaced state cost a drain |
 
 ## Latency and scheduling
 
@@ -116,6 +117,7 @@ time, so its names and figures may be out of date. The [manual](../README.md#doc
 | [simulation](simulation.md) | A deployment in virtual time |
 | [development-faults](development-faults.md) | Injecting faults into real processes |
 | [replay](replay.md) | A CI result that repeats |
+| [shard-invariants](shard-invariants.md) | Checking the state machine's invariants in every test |
 
 ## Bugs
 
@@ -123,9 +125,10 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 
 | ID | Class | State | Test |
 |---|---|---|---|
-| [access7-02](bug-access7-02.md) | SECURITY | open | `TestSelfCopyDoesNotRestateTheGrantsOfAPurgedObject` (test/keysearch) |
-| [access7-03](bug-access7-03.md) | WRONG | open | `TestCeilingIgnoresADenyStatementThatNoVersionMatches` (test/keysearch) |
-| [strict7-03](bug-strict7-03.md) | WRONG | open | `TestEditInAStrictBucketChangesNoNoncurrentVersion` (test/simulation) |
+| [edits7-02](bug-edits7-02.md) | SECURITY | open | `TestHeaderEditOfS3cmdAcrossASecondFailoverPublishesNothing` (test/simulation) |
+| [access7-03](bug-access7-03.md) | WRONG | open | `TestCeilingOfAVersionThatArrivesWithATagEditIgnoresADenyStatementThatNoVersionMatches` (test/keysearch) |
+| [fixes7-03](bug-fixes7-03.md) | WRONG | open | `TestRecoveredGroupDoesNotLeadBesideADepartingVoter` (internal/control/coordinator) |
+| [strict7-03-sibling](bug-strict7-03-sibling.md) | WRONG | open | `TestSelfCopyKeepsAGrantThatAStrictEditGaveItsSibling` (test/keysearch) |
 | [fix20-03-replaced](bug-fix20-03-replaced.md) | HANG | open | `TestMergeReadsFewVersionsAboveCopiedNullVersion` (internal/shard) |
 | [C-3](bug-C-3.md) | PROMISE | open | `TestEmptyBucketCanBeDeletedDuringAnOutage` (test/simulation) |
 | [ci-18](bug-ci-18.md) | PROMISE | open | `TestStandbyShowsTheEditsOfAForcedPrimaryInOrder` (test/simulation) |
@@ -211,6 +214,8 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [fix5-03](bug-fix5-03.md) | LOSS | fixed | `TestMergeAwaitsTheSuccessorOfTheWitness` (internal/control) |
 | [fix6-01](bug-fix6-01.md) | LOSS | fixed | `TestSupersededWitnessIsRetiredOnlyAfterItsTransferOrRemoval` (internal/control) |
 | [fix6-02](bug-fix6-02.md) | LOSS | fixed | `TestBackupFromBeforeTheReplacementOfTheWitnessDoesNotDrain` (internal/control/coordinator), `TestMergeDoesNotAwaitAWitnessThatHasTransferred` (internal/control) |
+| [fixes7-01](bug-fixes7-01.md) | LOSS | fixed | `TestRestoredReplicaOfAShardIsNotConfirmedUnderTheMembershipOfACheckpoint` (internal/multiraft) |
+| [fixes7-02](bug-fixes7-02.md) | LOSS | fixed | `TestRestoredReplicaBesideAnEmptyOneIsCheckedByLateWatermarks` (internal/multiraft) |
 | [lead4-unreconciled-expiry](bug-lead4-unreconciled-expiry.md) | LOSS | fixed | `TestStaleVersionDoesNotExpireTheVersionBeneathIt` (internal/maintenance) |
 | [lead5-02](bug-lead5-02.md) | LOSS | fixed | `TestRepeatedDeletionUndoesNoLaterChange` (internal/control), `TestRevivedBucketIsKeptAfterALaterCreateBucket` (test/simulation) |
 | [lifecycle-01](bug-lifecycle-01.md) | LOSS | fixed | `TestSlowClockDoesNotAgeNewUploads` (test/simulation) |
@@ -242,6 +247,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [storage-K05](bug-storage-K05.md) | LOSS | fixed | `TestUnreadablePageCostsOnlyItsRecords` (internal/storage/segmentlog) |
 | [undo7-03](bug-undo7-03.md) | LOSS | fixed | `TestUndoThatFillsTheDisksEvictsNoneOfItsSources`, `TestUndoPausesTheEvictionForALimitedTime` (test/simulation) |
 | [units-07](bug-units-07.md) | LOSS | fixed | `TestReplay` (test/keysearch) |
+| [votes7-02](bug-votes7-02.md) | LOSS | fixed | `TestControlVotersAreNotConfirmedUnderTheMembershipOfTheirCheckpoint` (internal/multiraft) |
 | [21.8](bug-21.8.md) | SECURITY | fixed | `TestCompactErasesPurgedKeysFromTheDrainLog` (test/simulation) |
 | [22.10](bug-22.10.md) | SECURITY | fixed | `TestRevivedBucketWithUploadsStaysPrivateAndIsReported` (test/simulation) |
 | [23.1](bug-23.1.md) | SECURITY | fixed | `TestProtocol/HealthCheckMethods` (test/protocol) |
@@ -251,11 +257,14 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [23.5](bug-23.5.md) | SECURITY | fixed | `TestProtocol/ConditionsNeedReadAccess` (test/protocol) |
 | [23.6](bug-23.6.md) | SECURITY | fixed | `TestProtocol/OperatorPurge` (test/protocol) |
 | [access7-01](bug-access7-01.md) | SECURITY | fixed | `TestReplay`, "a self-copy publishes the upload that follows a removal" and "a self-copy publishes the successor of a removed null version" (test/keysearch) |
+| [access7-02](bug-access7-02.md) | SECURITY | fixed | `TestSelfCopyDoesNotRestateTheGrantsOfAPurgedObject` (test/simulation); `TestReplay` (test/keysearch) |
 | [admin2-01-recent-key](bug-admin2-01-recent-key.md) | SECURITY | fixed | `TestForcedFailoverRecoversTheRevocationOfARecentKeyOfTheFirstRelease`, `TestForcedFailoverIntersectsTheUnorderedBucketPermissionsOfTheFirstRelease` (internal/control) |
 | [admin6-01](bug-admin6-01.md) | SECURITY | fixed | `TestCopyWaitsForUploadsAfterItsScan`, `TestWriteOffCoversUploadsAfterTheScanOfACopy` (test/simulation) |
 | [client5-02](bug-client5-02.md) | SECURITY | fixed | `TestHeaderEditOfS3cmdPublishesNoUnshippedChange`, `TestHeaderEditOfS3cmdAcrossTheDrainPublishesNothing` (test/simulation); `TestHeaderEditsStayBeneathUnshippedChanges` (test/interop) |
 | [client5-04](bug-client5-04.md) | SECURITY | fixed | `TestPeerShowsNoEditFromAfterAVersionsReplacement`, `TestCeilingOutlastsAFailoverAndEndsWithALocalEdit` and the property `access` of `TestSearch` (test/keysearch) |
 | [core-03](bug-core-03.md) | SECURITY | fixed | `TestShareOfNullVersionDoesNotPublishPulledContent`, `TestSelfCopyDoesNotUndoThePulledRevocation` (test/simulation) |
+| [edits7-01](bug-edits7-01.md) | SECURITY | fixed | `TestHeaderEditOfS3cmdAcrossASwitchoverPublishesNothing` (test/simulation) |
+| [edits7-03](bug-edits7-03.md) | SECURITY | fixed | `TestLongMultipartSelfCopyKeepsARevocationThatDrainsBeforeItsCompletion` (test/simulation) |
 | [fencing-03](bug-fencing-03.md) | SECURITY | fixed | `TestLostDeletionsAreRecoveredInAnyOrderOfNodes` (internal/control) |
 | [fencing-04](bug-fencing-04.md) | SECURITY | fixed | `TestPermissionChangeFencesNodesThatLackIt` (internal/control/coordinator) |
 | [fix1-04](bug-fix1-04.md) | SECURITY | fixed | `TestVersionedSelfCopyRefusesTheDateOfAnUnshippedUpload` (test/simulation) |
@@ -410,6 +419,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [split-edit](bug-split-edit.md) | WRONG | fixed | `TestSeededForcedFailoverPastUnknownEpochs` (test/simulation) |
 | [strict7-01](bug-strict7-01.md) | WRONG | fixed | `TestDeposedLeaderReportsNoStaleRecordAsSettled` (internal/replication) |
 | [strict7-02](bug-strict7-02.md) | WRONG | fixed | `TestEditInAStrictBucketNamesNoStaleVersion` (test/simulation) |
+| [strict7-03](bug-strict7-03.md) | WRONG | fixed | `TestEditInAStrictBucketChangesNoNoncurrentVersion` (test/simulation) |
 | [tools-01](bug-tools-01.md) | WRONG | fixed | `TestRestoreFromARestoredPeerKeepsCollectedDeletes` (test/simulation), `TestRestoreFromARebuiltPeerKeepsCollectedDeletes` (test/operation) |
 | [units-03](bug-units-03.md) | WRONG | fixed | `TestReplay` (test/keysearch) |
 | [units-05](bug-units-05.md) | WRONG | fixed | `TestReplay` (test/keysearch) |

@@ -102,6 +102,7 @@ time, so its names and figures may be out of date. The [manual](../README.md#doc
 |---|---|
 | [catalog-rows](catalog-rows.md) | Buckets and users as rows |
 | [cluster-version](cluster-version.md) | Upgrading one node at a time |
+| [old-running-nodes](old-running-nodes.md) | Deleting the code for running nodes of old releases, which was not adopted |
 | [deployment-files](deployment-files.md) | Generating the load balancer's configuration and the units |
 | [graceful-shutdown](graceful-shutdown.md) | Restarting without a failed write |
 | [diagnosis](diagnosis.md) | One diagnosis for the console, `status` and the alerts |
@@ -125,9 +126,13 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 
 | ID | Class | State | Test |
 |---|---|---|---|
+| [access7-02-rest](bug-access7-02-rest.md) | SECURITY | open | `TestWriteDoesNotRestateTheStateOfAPurgedObject` (test/simulation) |
 | [edits7-02](bug-edits7-02.md) | SECURITY | open | `TestHeaderEditOfS3cmdAcrossASecondFailoverPublishesNothing` (test/simulation) |
+| [last7-01](bug-last7-01.md) | SECURITY | open | `TestMultipartSelfCopyKeepsATagEditThatDrainsBeforeItsCompletion` (test/simulation) |
+| [undo7-02-rest](bug-undo7-02-rest.md) | SECURITY | open | `TestUndoKeepsATagEditThatWasMadeOnOlderContent` (test/simulation) |
 | [access7-03](bug-access7-03.md) | WRONG | open | `TestCeilingOfAVersionThatArrivesWithATagEditIgnoresADenyStatementThatNoVersionMatches` (test/keysearch) |
 | [fixes7-03](bug-fixes7-03.md) | WRONG | open | `TestRecoveredGroupDoesNotLeadBesideADepartingVoter` (internal/control/coordinator) |
+| [record7-01](bug-record7-01.md) | WRONG | open | `TestSelfCopySharesAnUploadThatFollowsADrainedPurge` (test/simulation) |
 | [strict7-03-sibling](bug-strict7-03-sibling.md) | WRONG | open | `TestSelfCopyKeepsAGrantThatAStrictEditGaveItsSibling` (test/keysearch) |
 | [fix20-03-replaced](bug-fix20-03-replaced.md) | HANG | open | `TestMergeReadsFewVersionsAboveCopiedNullVersion` (internal/shard) |
 | [C-3](bug-C-3.md) | PROMISE | open | `TestEmptyBucketCanBeDeletedDuringAnOutage` (test/simulation) |

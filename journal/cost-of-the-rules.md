@@ -34,4 +34,7 @@ Hashing a single grant without a map gave 4.6, 4.6 and 4.3 µs for the shared ob
 
 ## What this does not explain
 
-Holding adds 11 to 14% to the CPU time of applying a merge in `archive`, and applying is only a part of a drain. These benchmarks do not show that the two rules account for the whole difference, and the full benchmark was not repeated for this entry.
+Holding adds 11 to 14% to the CPU time of applying a merge in `archive`, and applying is only a part of a drain. These benchmarks do not show that the two rules account for the whole difference.
+
+A second series, on another host and with the waste removed (7b0068d), gave 22.4, 24.1 and 19.9 s against 30.5 (contended), 24.0 and 22.5 s. So the sign of the difference changes between series.
+The cost to a whole drain is somewhere between nothing and the first series' 10 to 20%. That series also had 20 to 26 failed header edits in each drain, which [replaced state](replaced-state.md) no longer refuses.

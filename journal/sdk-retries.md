@@ -20,7 +20,11 @@ That alone passed once and then failed 15 to 28 uploads in five runs. A body tha
 and HAProxy then answers 502 from another place, which needed an `http-error` too. Without both, 29 failed.
 
 The reply is `502` or `504` with the code `SlowDown`. The status says that the outcome is unknown, and the SDKs classify by the code. Unsigned requests are left alone: a browser repeats
-a request after a closed connection, but not after a 504. The limits are 100 requests in flight for each client, a HEAD, whose error has no code, and a node that fails after `100 Continue`.
+a request after a closed connection, but not after a 504. The limits are 100 requests in flight for each client and a HEAD, whose error has no code.
+
+A node's `100 Continue` also satisfies the rule, so a later failure closed the connection after all. That looked rare, but on a busy machine most uploads in flight are in that state, and 18 failed in one run.
+HAProxy now answers the `Expect` of an upload of up to 1 MiB itself, at the price of receiving such a body before a refusal. Larger uploads keep the limit of 35.
+The test also started its second fault before every thread had recovered from the first, so the two shared one quota. It now waits for that. Both changes were made together; eight runs that shared six cores then passed.
 
 ## A second failover
 

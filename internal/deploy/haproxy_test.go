@@ -348,6 +348,28 @@ func TestSignedRequestToFailedNodeGetsAThrottlingError(t *testing.T) {
 	}
 }
 
+func TestNodeGetsTheExpectOfALargeUploadAndASignedOne(t *testing.T) {
+	t.Parallel()
+	node := startMockNode(t, true)
+	node.intercept.Store(new(func(writer http.ResponseWriter, request *http.Request) bool {
+		if request.Header.Get("Expect") != "" {
+			writer.WriteHeader(http.StatusForbidden)
+		}
+		return request.Header.Get("Expect") != ""
+	}))
+	address := startHAProxy(t, []*mockNode{node}, config.S3{})
+	for _, test := range []struct {
+		signedHeaders  string
+		size, expected int
+	}{{"host", 1 << 20, http.StatusContinue}, {"host", 1<<20 + 1, http.StatusForbidden}, {"expect;host", 100, http.StatusForbidden}} {
+		connection := openConnection(t, address)
+		_, err := fmt.Fprintf(connection, "PUT /photos/key HTTP/1.1\r\nHost: host\r\nExpect: 100-continue\r\nContent-Length: %d\r\n"+
+			"Authorization: AWS4-HMAC-SHA256 Credential=key, SignedHeaders=%s, Signature=0\r\n\r\n", test.size, test.signedHeaders)
+		require.NoError(t, err)
+		requireStatus(t, connection, test.expected)
+	}
+}
+
 func TestProxyOpensNoTunnel(t *testing.T) {
 	t.Parallel()
 	address := startHAProxy(t, []*mockNode{startMockNode(t, true)}, config.S3{})

@@ -47,7 +47,7 @@ func TestShardTestsCatchDefectsOfPurgesAndUploads(t *testing.T) {
 		}, histories, resurrected},
 		"the sweep removes records above the stable version": {patch{
 			sweep, "row.Record.GetLatestVersion().After(tx.state.Stable)", "false",
-		}, histories, "without the shipped or local write"},
+		}, histories, "is not a tombstone at or below the stable version"},
 		"the sweep leaves a kept record unchanged": {patch{sweep, "tx.replaceRecord(row, &row.Record, rowstore.Body{})", "nil"}, histories, resurrected},
 		"an upload ends before its object arrives": {patch{
 			upload, "if !isCompletion(record) {", "if true {",

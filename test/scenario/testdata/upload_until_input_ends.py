@@ -1,6 +1,6 @@
 """Uploads from 64 threads that share one boto3 client, until standard input ends.
 
-Prints the epoch of a response whenever it is the first of that epoch. Exits with status 1 if boto3 has raised any error.
+Prints an epoch once it has answered every thread. Exits with status 1 if boto3 has raised any error.
 """
 
 import os
@@ -15,7 +15,7 @@ THREAD_COUNT = 64
 BODY = b"x" * 150_000
 
 client = boto3.client("s3", endpoint_url=os.environ["AWS_ENDPOINT_URL"], config=Config(max_pool_connections=THREAD_COUNT))
-stopped, epochs, errors, durations = threading.Event(), {}, [], []
+stopped, lock, threads_by_epoch, errors, durations = threading.Event(), threading.Lock(), {}, [], []
 
 
 def upload_objects(index):
@@ -24,8 +24,11 @@ def upload_objects(index):
         start = time.monotonic()
         try:
             epoch = client.put_object(Bucket="uploads", Key=str(index), Body=BODY)["ResponseMetadata"]["HTTPHeaders"]["x-epochstore-epoch"]
-            if epoch not in epochs and epochs.setdefault(epoch, index) == index:
-                print(epoch, flush=True)
+            with lock:
+                answered = threads_by_epoch.setdefault(epoch, set())
+                if index not in answered and len(answered) == THREAD_COUNT - 1:
+                    print(epoch, flush=True)
+                answered.add(index)
         except Exception as error:
             errors.append(error)
         durations.append(time.monotonic() - start)

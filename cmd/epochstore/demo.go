@@ -25,6 +25,7 @@ func runDemo(command *cobra.Command, _ []string) error {
 	nodeCount, changeCount := bench.GetDefaultNodeCount(), bench.ScaleByCores(480_000)
 	options := bench.FailbackOptions{
 		Load: bench.Load{
+			Routing:   bench.RoutingLeader,
 			WriteRate: bench.ScaleByCores(10_000), HotKeyCount: changeCount / backlogChangesPerHotKey, BodySize: 1 << 10,
 			Concurrency: bench.ScaleByCores(2048), Seed: 1,
 		},

@@ -65,7 +65,7 @@ func (o *Operator) compactShards(ctx context.Context, configuration *control.Con
 	total.Cluster, erasureNumbers = cluster, map[topology.ShardID]uint64{}
 	err = runAll(configuration.ShardCount, func(index int) error {
 		id := topology.ShardID(index)
-		result, err := o.compactShard(ctx, id, configuration.GetReplicas(cluster, id))
+		result, err := o.CompactShard(ctx, id, configuration.GetReplicas(cluster, id))
 		if err == nil && !result.IsShipped {
 			err = errors.New("a cluster has unshipped changes, so deleted objects or their names may remain")
 		}
@@ -83,8 +83,8 @@ func (o *Operator) compactShards(ctx context.Context, configuration *control.Con
 	return total, erasureNumbers, err
 }
 
-// compactShard asks each replica in turn until one has led the shard through a whole compaction.
-func (o *Operator) compactShard(ctx context.Context, id topology.ShardID, replicas []topology.NodeID) (*ShardCompaction, error) {
+// CompactShard asks each replica in turn until one has led the shard through a whole compaction.
+func (o *Operator) CompactShard(ctx context.Context, id topology.ShardID, replicas []topology.NodeID) (*ShardCompaction, error) {
 	for range leaderSearchRounds {
 		for _, node := range replicas {
 			result, err := transport.CallJSON[*ShardCompaction](ctx, o.transport, node, transport.LaneRequest, MethodCompactShard, id)

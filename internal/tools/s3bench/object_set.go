@@ -24,13 +24,27 @@ func (s *objectSet) timeOperations(ctx context.Context) []Result {
 	for _, c := range s.clients {
 		c.size = s.size
 	}
-	result, objectCount := s.timeOperation(ctx, putOperation, s.maxObjectCount)
+	var (
+		mutex         sync.Mutex
+		storedNumbers []int
+	)
+	recordedPut := putOperation
+	recordedPut.send = func(c *client, number int) error {
+		err := c.putObject(number)
+		if err == nil {
+			mutex.Lock()
+			storedNumbers = append(storedNumbers, number)
+			mutex.Unlock()
+		}
+		return err
+	}
+	result, objectCount := s.timeOperation(ctx, recordedPut, s.maxObjectCount)
 	results, copyCount, deletedCount := []Result{result}, 0, 0
 	for _, c := range s.clients {
-		c.objectCount = objectCount
+		c.storedNumbers = storedNumbers
 	}
 	for _, current := range laterOperations {
-		if ctx.Err() != nil || objectCount == 0 || !slices.Contains(s.options.Operations, current.name) {
+		if ctx.Err() != nil || len(storedNumbers) == 0 || !slices.Contains(s.options.Operations, current.name) {
 			continue
 		}
 		switch current.name {

@@ -58,7 +58,7 @@ type client struct {
 	bucket           string
 	bodies           *workload.BodyPattern
 	size             int64
-	objectCount      int
+	storedNumbers    []int // The objects whose upload succeeded.
 	buffer           []byte
 	response         s3client.Response
 	hasReadWrongBody bool
@@ -76,10 +76,10 @@ func (c *client) formatKey(kind string, number int) string {
 	return fmt.Sprintf("%s-%d/%02x/%d", kind, c.size, number%prefixCount, number)
 }
 
-// selectObject spreads consecutive request numbers over all objects, out of upload order.
+// selectObject spreads consecutive request numbers over all stored objects, out of upload order.
 func (c *client) selectObject(number int) int {
 	const prime = 1_000_000_007
-	return number * prime % c.objectCount
+	return c.storedNumbers[number*prime%len(c.storedNumbers)]
 }
 
 func (c *client) selectKey(number int) string { return c.formatKey("objects", c.selectObject(number)) }

@@ -5,6 +5,8 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -44,5 +46,30 @@ func TestRunRejectsAServerThatDiscardsBodies(t *testing.T) {
 	defer server.Close()
 	if _, err := Run(t.Context(), newOptions(server.URL), io.Discard); !errors.Is(err, errWrongBody) {
 		t.Errorf("error %v, expected %v", err, errWrongBody)
+	}
+}
+
+func TestRunReadsOnlyObjectsWhoseUploadSucceeded(t *testing.T) {
+	var bodies sync.Map
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body)
+		stored, isStored := bodies.Load(request.URL.Path)
+		switch {
+		case request.Method == http.MethodPut && strings.HasSuffix(request.URL.Path, "/1"):
+			response.WriteHeader(http.StatusServiceUnavailable)
+		case request.Method == http.MethodPut:
+			bodies.Store(request.URL.Path, body)
+		case request.Method == http.MethodGet && isStored:
+			_, _ = response.Write(stored.([]byte))
+		case request.Method == http.MethodGet:
+			response.WriteHeader(http.StatusNotFound)
+		}
+	}))
+	defer server.Close()
+	options := newOptions(server.URL)
+	options.Operations, options.Sizes, options.MaxByteCount = []string{"put", "get"}, []int64{1 << 10}, 4<<10
+	results, err := Run(t.Context(), options, io.Discard)
+	if err != nil || len(results) != 2 || results[0].FailedCount != 1 || results[1].FailedCount != 0 || results[1].Latency.Count == 0 {
+		t.Errorf("results %+v and error %v, expected one failed upload and no failed read", results, err)
 	}
 }

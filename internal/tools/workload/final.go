@@ -80,7 +80,7 @@ func (d *Driver) ExecuteUntilAnswered(ctx context.Context, request Request) (his
 		if attempt == maxAttemptCount {
 			return history.Operation{}, fmt.Errorf("request got no answer in %d attempts: %s", attempt, operation.String())
 		}
-		request.Node++
+		request.Node, request.bypassesRouter = int(operation.Node)+1, true
 		time.Sleep(retryInterval)
 	}
 	return history.Operation{}, ctx.Err()

@@ -45,7 +45,7 @@ func TestExamplesAreGenerated(t *testing.T) {
 	if err := generateFiles(t, config.CreateOptions{HTTPS: true, Domain: "s3.example.com"}, directory); err != nil {
 		t.Fatal(err)
 	}
-	for _, name := range []string{HAProxyFileName, "haproxy.lua", "epochstore@.service", "epochstore-witness@.service"} {
+	for _, name := range []string{HAProxyFileName, haproxyScriptName, "epochstore@.service", "epochstore-witness@.service"} {
 		if readFile(t, directory, name) != readFile(t, exampleDirectory, name) {
 			t.Errorf("deploy/%s differs from the generated file; run go test ./internal/deploy -update", name)
 		}

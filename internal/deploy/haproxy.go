@@ -5,14 +5,19 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"net"
+	"strings"
 
 	"github.com/epochstore/epochstore/internal/config"
 	"github.com/epochstore/epochstore/internal/network/pki"
+	"github.com/epochstore/epochstore/internal/s3/routehint"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
 // HAProxyFileName is the name of the load balancer's configuration.
 const HAProxyFileName = "haproxy.cfg"
+
+// haproxyScriptName is the name that the configuration derives from its own.
+const haproxyScriptName = HAProxyFileName + ".lua"
 
 // spareRetryCount is the number of retries that remain after a request has failed on every node.
 const spareRetryCount = 3
@@ -24,6 +29,9 @@ type loadBalancer struct {
 	Servers       []server
 	RetryCount    int
 	HoldAddress   string // An abstract socket. Its name differs between the load balancers of one host.
+	Domains       []string
+
+	MaxRoutedBodySize, LeaderLoadFactor, LeaderLoadMargin, MaxBucketCount int // See package routehint.
 }
 
 type server struct {
@@ -32,7 +40,11 @@ type server struct {
 }
 
 func describeLoadBalancer(file *config.File) []output {
-	balancer := loadBalancer{Address: ":80", UsesHTTPS: file.S3.CertificateFile != "", AuthorityFile: "@system-ca"}
+	balancer := loadBalancer{
+		Address: ":80", UsesHTTPS: file.S3.CertificateFile != "", AuthorityFile: "@system-ca", Domains: strings.Fields(file.S3.Domain + " localhost"),
+		MaxRoutedBodySize: routehint.MaxRoutedBodySize, MaxBucketCount: routehint.MaxBucketCount,
+		LeaderLoadFactor: routehint.LeaderLoadFactor, LeaderLoadMargin: routehint.LeaderLoadMargin,
+	}
 	if balancer.UsesHTTPS {
 		balancer.Address = ":443"
 	}
@@ -48,5 +60,5 @@ func describeLoadBalancer(file *config.File) []output {
 	}
 	balancer.RetryCount = len(balancer.Servers) + spareRetryCount
 	balancer.HoldAddress = fmt.Sprintf("abns@epochstore-hold-%.8x", sha256.Sum256(fmt.Append(nil, balancer.Address, balancer.Servers)))
-	return []output{{HAProxyFileName, HAProxyFileName, balancer}, {"haproxy.lua", "haproxy.lua", balancer}}
+	return []output{{HAProxyFileName, HAProxyFileName, balancer}, {haproxyScriptName, haproxyScriptName, balancer}}
 }

@@ -39,7 +39,7 @@ func startDistantFixture(t *testing.T) (f reloadFixture, isDistant *atomic.Bool)
 	}
 	f.primary, f.standby = startTLSNode(t, func() {}, func() {}), startTLSNode(t, addDelay, addDelay)
 	f.primary.isPrimary.Store(true)
-	// This header distinguishes HAProxy's own checks from those of haproxy.lua.
+	// This header distinguishes HAProxy's own checks from those of haproxy.cfg.lua.
 	f.startProcess(t, append(slowConnectReplacements, "http-check expect", "http-check send-state\n    http-check expect")...)
 	return f, isDistant
 }

@@ -98,7 +98,7 @@ func startHAProxyProcess(t *testing.T, nodes []*mockNode, settings config.S3, re
 	}
 	require.NoError(t, WriteFiles(file, directory))
 	edits := strings.NewReplacer(append(replacements, "user haproxy", "", "group haproxy", "")...)
-	for _, name := range []string{HAProxyFileName, "haproxy.lua"} {
+	for _, name := range []string{HAProxyFileName, haproxyScriptName} {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, name), []byte(edits.Replace(readFile(t, directory, name))), 0o600))
 	}
 	command := exec.CommandContext(t.Context(), "haproxy", "-db", "-f", filepath.Join(directory, HAProxyFileName))

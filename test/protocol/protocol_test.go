@@ -20,6 +20,7 @@ func TestProtocol(t *testing.T) {
 		{"ConditionalReads", checkConditionalReads},
 		{"ConditionalWrites", checkConditionalWrites},
 		{"Copy", checkCopy},
+		{"RouteHints", checkRouteHints},
 		{"SelfCopy", checkSelfCopy},
 		{"SelfCopyAcceptsEchoedHeaders", checkSelfCopyAcceptsEchoedHeaders},
 		{"PlusInCopySourceIsASpace", checkPlusInCopySourceIsASpace},

@@ -32,7 +32,7 @@ func TestGeneratedDeploymentHidesAutomaticFailoverFromBoto3(t *testing.T) {
 		grep 'server b3' operator/haproxy.cfg
 		mkdir -p haproxy/certificates
 		grep -vE '^ *(user|group) ' operator/haproxy.cfg >haproxy/haproxy.cfg
-		cp operator/haproxy.lua haproxy
+		cp operator/haproxy.cfg.lua haproxy
 		cd operator/certificates; cp ca.crt s3.crt s3.key ../../haproxy/certificates`)
 	n.startLine(`exec haproxy -db -f "$D/haproxy/haproxy.cfg"`, "could not resolve")
 	endpoint := fmt.Sprint("https://localhost:", n.sparePort)

@@ -1,3 +1,5 @@
+-- Each thread of HAProxy runs this file in a Lua state of its own. HAProxy 2.6.12 cannot run one request in two states.
+
 -- The hold covers an automatic failover, and is below the 30 s after which the AWS SDK for Java gives up on a response.
 local hold_timeout_seconds = 25
 local poll_milliseconds = 100
@@ -11,6 +13,13 @@ local check_timeout_seconds = 1
 local check_failure_limit = 2
 
 local node_servers = {}
+
+-- Registers a task that one thread runs for all.
+local function register_process_task(task)
+    if core.thread == 1 then
+        core.register_task(task)
+    end
+end
 
 -- HAProxy starts with every server up, including those of the standby.
 core.register_init(function()
@@ -45,13 +54,14 @@ local function get_time_seconds()
     return now.sec + now.usec / 1e6
 end
 
-local next_release_at = 0
+local next_release_at, thread_count = 0, nil
 
--- Returns release_interval_seconds after the previous call at the earliest.
+-- Spaces the calls of this thread so that all threads together return at most once per release_interval_seconds.
 local function wait_for_release()
+    thread_count = thread_count or core.get_info().Nbthread
     local now = get_time_seconds()
     local release_at = math.max(now, next_release_at)
-    next_release_at = release_at + release_interval_seconds
+    next_release_at = release_at + release_interval_seconds * thread_count
     if release_at > now then
         core.msleep(math.ceil((release_at - now) * 1000))
     end
@@ -137,7 +147,7 @@ local function run_health_checks(name, server)
     end
 end
 
-core.register_task(function()
+register_process_task(function()
     for name, server in pairs(node_servers) do
         core.register_task(function() run_health_checks(name, server) end)
     end
@@ -145,7 +155,7 @@ end)
 
 -- Ends the requests to a frozen node, whose kernel still answers TCP keepalives. "on-marked-down
 -- shutdown-sessions" would also end those that a node completes during a restart or a switchover.
-core.register_task(function()
+register_process_task(function()
     local timeout_seconds_by_server = {}
     while true do
         core.sleep(1)
@@ -162,4 +172,60 @@ core.register_task(function()
             end
         end
     end
+end)
+
+-- The routing table. Each thread learns its own from the nodes' responses.
+-- A wrong or missing entry costs one request an extra hop.
+local bucket_ids, bucket_count = {}, 0
+local leaders, shard_count = {}, 0
+
+-- A Host of BUCKET.DOMAIN names a bucket. The first match counts.
+local domains = { "s3.example.com", "localhost", }
+
+local function parse_bucket_and_key(host, path)
+    for _, domain in ipairs(domains) do
+        if host == domain then
+            break
+        elseif host:sub(-#domain - 1) == "." .. domain then
+            return host:sub(1, -#domain - 2), path:sub(2)
+        end
+    end
+    return path:match("^/([^/]*)/(.*)")
+end
+
+-- Returns the upper 64 bits of the unsigned product of hash and shard_count.
+local function compute_shard(hash)
+    return ((hash >> 32) * shard_count + ((hash & 0xffffffff) * shard_count >> 32)) >> 32
+end
+
+-- Other nodes share the protocol work of a leader that has a hot key or is slow.
+local function is_overloaded(fetches, node)
+    local limit = 2 * fetches:be_conn() // math.max(1, fetches:nbsrv()) + 16
+    return fetches:srv_conn("primary/" .. node) >= limit
+end
+
+-- Returns the name of the node that leads the request's key, or "" to let the backend choose.
+core.register_fetches("find_leader", function(transaction)
+    local bucket, key = parse_bucket_and_key(transaction:get_var("txn.host") or "", transaction:get_var("txn.path") or "")
+    transaction:set_priv(bucket)
+    local bucket_id = bucket_ids[bucket]
+    local leader = bucket_id and key ~= "" and leaders[compute_shard(transaction.c:xxh3(key, bucket_id))]
+    return leader and not is_overloaded(transaction.f, leader) and leader or ""
+end)
+
+core.register_action("record_route", { "http-res" }, function(transaction)
+    local bucket = transaction:get_priv()
+    local bucket_id, count, shard, leader = transaction.f:res_fhdr("x-epochstore-route"):match("^(%d+) (%d+) (%d+) (%w+)$")
+    if not bucket or not leader then
+        return
+    end
+    if not bucket_ids[bucket] then
+        if bucket_count == 100000 then
+            bucket_ids, bucket_count = {}, 0
+        end
+        bucket_count = bucket_count + 1
+    end
+    bucket_ids[bucket], shard_count = tonumber(bucket_id), tonumber(count)
+    -- A node that joined after this file was generated is not a server.
+    leaders[tonumber(shard)] = node_servers[leader] and leader
 end)

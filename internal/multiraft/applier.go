@@ -241,6 +241,7 @@ func (a *applier) decodeEntries(entries []committedEntry) ([]raftpb.ConfChangeV2
 func (a *applier) commitBatch() error {
 	group := a.replica.group
 	batch := group.table.NewBatch()
+	batch.SetLogIndex(a.applied.entry.Index)
 	if len(a.commands) > 0 {
 		if err := group.stateMachine.Apply(batch, a.commands); err != nil {
 			batch.Abort()

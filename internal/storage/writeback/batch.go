@@ -9,6 +9,7 @@ type Batch struct {
 	view       *view    // Nil if the tree is closed.
 	last       position // Of the latest write, committed or not.
 	startBytes int64
+	logIndex   uint64 // Zero unless SetLogIndex was called.
 	err        error
 }
 
@@ -69,6 +70,9 @@ func (b *Batch) Commit() error {
 	}
 	store, active := b.tree.store, b.view.memtables[0]
 	active.committed.Store(uint32(b.last))
+	if b.logIndex != 0 {
+		b.tree.logIndex.Store(b.logIndex)
+	}
 	addedBytes := active.sizeBytes - b.startBytes
 	b.Abort()
 	return store.addUnflushedBytes(addedBytes)

@@ -5,10 +5,14 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/sstable/block"
+	"github.com/cockroachdb/pebble/v2/sstable/colblk"
 )
 
 // blockBuffers is memory for the blocks of one lookup. Pebble does not add a block that it reads there to its cache.
-type blockBuffers struct{ pool *block.BufferPool }
+type blockBuffers struct {
+	pool *block.BufferPool
+	rows colblk.DataBlockIter
+}
 
 // blocksPerLookup counts two levels of index blocks, and a data block before and after decompression.
 const blocksPerLookup = 4

@@ -19,8 +19,9 @@ import (
 // observedFS tracks the sstables that are open for reading.
 type observedFS struct {
 	vfs.FS
-	openNames sync.Map // By *observedFile.
-	afterRead atomic.Pointer[func(data []byte)]
+	openNames     sync.Map // By *observedFile.
+	afterRead     atomic.Pointer[func(data []byte)]
+	prefetchCount atomic.Int32
 }
 
 type observedFile struct {
@@ -42,6 +43,11 @@ func (f *observedFile) ReadAt(data []byte, offset int64) (int, error) {
 		defer (*afterRead)(data)
 	}
 	return f.File.ReadAt(data, offset)
+}
+
+func (f *observedFile) Prefetch(offset, length int64) error {
+	f.fs.prefetchCount.Add(1)
+	return f.File.Prefetch(offset, length)
 }
 
 func (f *observedFile) Close() error {
@@ -83,6 +89,26 @@ func TestFirstLookupReadsOneBlockAndSecondReadsNone(t *testing.T) {
 			if readCount > maxReadCount {
 				t.Errorf("%d lookups read %d blocks, expected at most %d", testSSTableCount, readCount, maxReadCount)
 			}
+		}
+	})
+}
+
+func TestGetManyStartsAllReadsBeforeItWaitsForOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, disk := openUncachedStore(t)
+		var keys [][]byte
+		for index := range testSSTableCount {
+			keys = append(keys, fmt.Append(nil, index*testKeysPerSSTable))
+		}
+		disk.afterRead.Store(new(func([]byte) {
+			if count := disk.prefetchCount.Load(); count < testSSTableCount-1 {
+				t.Errorf("a block was read after %d prefetches, expected %d", count, testSSTableCount-1)
+			}
+		}))
+		foundCount := 0
+		require.NoError(t, store.OpenTree(1).GetMany(keys, func(int, []byte) { foundCount++ }))
+		if foundCount != len(keys) {
+			t.Errorf("GetMany found %d rows, expected %d", foundCount, len(keys))
 		}
 	})
 }

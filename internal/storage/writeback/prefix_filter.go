@@ -71,11 +71,7 @@ func (t *directoryTracker) visitNewDirectories(key []byte, visit func(directory 
 
 // findRangeDirectory returns the longest directory that contains all keys in [lower, upper). It may be empty.
 func findRangeDirectory(lower, upper []byte) []byte {
-	sharedLength := 0
-	for sharedLength < min(len(lower), len(upper)) && lower[sharedLength] == upper[sharedLength] {
-		sharedLength++
-	}
-	return findDirectory(lower[:sharedLength])
+	return findDirectory(lower[:countSharedBytes(lower, upper)])
 }
 
 func (*prefixCollector) Name() string { return prefixFilterName }

@@ -16,6 +16,10 @@ import (
 // maxSelectedSSTables bounds the blocks that one seek reads, and the files that an iterator keeps open.
 const maxSelectedSSTables = 8
 
+// One in selectionsPerAdmission selections adds its blocks to the block cache. That soon admits the
+// index blocks, while a data block is rarely read twice and costs more to admit than to read.
+const selectionsPerAdmission = 16
+
 // sstableSelection reads a range within one directory from the few sstables whose filter has that
 // directory. Pebble's iterator would open every sublevel, and cache blocks that are rarely read again.
 type sstableSelection struct {
@@ -49,7 +53,7 @@ func (p readPoint) selectSSTables(lower, upper []byte) *sstableSelection {
 		table.referenceCount.Add(1)
 		s.cursors = append(s.cursors, &sstableCursor{selection: s, table: table})
 	}
-	if len(tables) > 0 && rand.N(lookupsPerAdmission) != 0 {
+	if len(tables) > 0 && rand.N(selectionsPerAdmission) != 0 {
 		s.buffers = blockBufferPool.Get().(*blockBuffers)
 	}
 	return s

@@ -99,6 +99,9 @@ func (w *worker) mergeOffers(ctx context.Context, received *header, merge *shard
 	batch := &receivedBatch{merge: merge, outcomes: make([]byte, len(merge.Offers))}
 	if len(merge.Offers) > 0 {
 		ctx = w.applyDrainFloor(ctx, len(merge.Offers), len(data))
+		if err := w.Shard.PrefetchRows(merge); err != nil {
+			return nil, err
+		}
 		if err := w.options.Scheduler.RunSlice(ctx, func() error { return w.filterOffers(batch, data, received.HasPlaceholder) }); err != nil {
 			return nil, err
 		}
@@ -137,6 +140,9 @@ func (w *worker) proposeMerge(ctx context.Context, batch *receivedBatch) (any, e
 		}
 		defer func() { <-w.slowMergeLock }()
 	}
+	if err := w.Shard.SetHints(batch.merge); err != nil {
+		return nil, err
+	}
 	return w.Propose(ctx, shard.EncodeCommand(batch.merge, batch.bodies...))
 }
 
@@ -152,7 +158,7 @@ func (w *worker) applyDrainFloor(ctx context.Context, offerCount, byteCount int)
 }
 
 // filterOffers verifies the bodies in data, and answers from the index the offers that would
-// change nothing, which then cost no log write. It also loads the rows that the merge will read.
+// change nothing, which then cost no log write.
 func (w *worker) filterOffers(batch *receivedBatch, data []byte, hasPlaceholder bool) error {
 	offers, units := batch.merge.Offers, batch.merge.Units
 	bodies, err := splitBodies(offers, data, hasPlaceholder)

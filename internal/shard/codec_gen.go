@@ -4046,8 +4046,8 @@ func (z *MarkForCopy) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Merge) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendUint32(o, uint32(z.Epoch))
 	o = msgp.AppendUint64(o, z.Revision)
 	o = msgp.AppendUint64(o, z.SenderIncarnation)
@@ -4076,6 +4076,7 @@ func (z *Merge) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsCompleteCopy)
 	o = msgp.AppendBool(o, z.StoresCeilings)
 	o = msgp.AppendInt64(o, z.ReceivedAt)
+	o = msgp.AppendBytes(o, z.Hints)
 	return
 }
 
@@ -4242,6 +4243,30 @@ func (z *Merge) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadBytesHeader(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Hints")
+			return
+		}
+		if zb0006 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if z.Hints == nil || uint32(cap(z.Hints)) < zb0006 {
+			z.Hints = make([]byte, zb0006)
+		} else {
+			z.Hints = z.Hints[:zb0006]
+		}
+		if uint32(len(bts)) < zb0006 {
+			err = msgp.ErrShortBytes
+			return
+		}
+		copy(z.Hints, bts[:zb0006])
+		bts = bts[zb0006:]
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4264,7 +4289,7 @@ func (z *Merge) Msgsize() (s int) {
 	for za0002 := range z.Units {
 		s += z.Units[za0002].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size
+	s += msgp.BoolSize + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.BytesPrefixSize + len(z.Hints)
 	return
 }
 

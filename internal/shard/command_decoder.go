@@ -34,7 +34,7 @@ func (d *commandDecoder) getTarget(kind commandKind) Command {
 			resetRecord(&offer.Record)
 			*offer = Offer{Record: offer.Record}
 		}
-		d.merge = Merge{Offers: d.merge.Offers[:0], IsLegacy: true}
+		d.merge = Merge{Offers: d.merge.Offers[:0], Hints: d.merge.Hints[:0], IsLegacy: true}
 		return &d.merge
 	case kindSettleDeferred:
 		return &SettleDeferred{IsLegacy: true}

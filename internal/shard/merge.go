@@ -35,6 +35,8 @@ type Merge struct {
 	StoresCeilings bool
 	// ReceivedAt is the receiver's wall clock in Unix milliseconds, if it is the primary. The rows that the merge changes then get a replacedState.
 	ReceivedAt int64
+	// Hints is the rowstore.Hints of the offers' records, or empty. It changes no result. See Shard.SetHints.
+	Hints []byte
 }
 
 // GetClusterVersion implements release.VersionedCommand.
@@ -183,6 +185,9 @@ func (m *Merge) apply(tx *transaction) (any, error) {
 		// The sender was retired while the offers were in flight. The copy to its
 		// successor may have passed their keys, so that cluster would never get them.
 		return slices.Repeat([]Outcome{OutcomeNeedContent}, len(m.Offers)), nil
+	}
+	if err := m.loadRows(tx); err != nil {
+		return nil, err
 	}
 	tx.state.observeEpochAndRevision(m.Epoch, m.Revision)
 	tx.hold = holdRule{epoch: m.HoldEpoch, skipsMarkers: m.IsCompleteCopy}

@@ -100,6 +100,7 @@ func TestGetManyStartsAllReadsBeforeItWaitsForOne(t *testing.T) {
 		for index := range testSSTableCount {
 			keys = append(keys, fmt.Append(nil, index*testKeysPerSSTable))
 		}
+		requireRow(t, store.OpenTree(1).Get, "1", map[string]string{"1": "value"}) // Loads the block index of the last level.
 		disk.afterRead.Store(new(func([]byte) {
 			if count := disk.prefetchCount.Load(); count < testSSTableCount-1 {
 				t.Errorf("a block was read after %d prefetches, expected %d", count, testSSTableCount-1)

@@ -1,0 +1,42 @@
+package shard
+
+// makeRowKeys returns the key of the record of each offer.
+func (m *Merge) makeRowKeys() [][]byte {
+	size := 0
+	for index := range m.Offers {
+		size += objectKeyHeaderSize + len(m.Offers[index].Key.Name)
+	}
+	rowKeys, free := make([][]byte, len(m.Offers)), make([]byte, size)
+	for index := range m.Offers {
+		rowKeys[index] = appendObjectKey(free[:0], prefixRecord, m.Offers[index].Key)
+		free = free[len(rowKeys[index]):]
+	}
+	return rowKeys
+}
+
+// PrefetchRows loads the records that merge will read, with all reads of the disk in flight together.
+func (s *Shard) PrefetchRows(merge *Merge) error {
+	return s.table.Load().Prefetch(merge.makeRowKeys())
+}
+
+// SetHints sets merge.Hints. The keys of the offers must not change afterwards.
+//
+// Only a primary sets them. They copy records into the log, possibly after a user has deleted
+// them, but erasure waits until the epoch of the offers has drained.
+func (s *Shard) SetHints(merge *Merge) (err error) {
+	if merge.Hints = nil; merge.ReceivedAt != 0 {
+		merge.Hints, err = s.table.Load().ReadHints(merge.makeRowKeys())
+	}
+	return err
+}
+
+// loadRows loads the records of the offers into memory: from Hints where those are current, and otherwise with concurrent reads.
+func (m *Merge) loadRows(tx *transaction) error {
+	rowKeys := m.makeRowKeys()
+	if len(m.Hints) > 0 {
+		if err := tx.batch.AddHints(rowKeys, m.Hints); err != nil {
+			return err
+		}
+	}
+	return tx.table.Load().Prefetch(rowKeys)
+}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/release"
+	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 
 // validatedCommand is a Command that can decode and still be impossible to apply.
@@ -85,6 +86,11 @@ func (m *Merge) validate(bodySize int64) error {
 				return fmt.Errorf("offer %d: %w", index, err)
 			}
 			bodySize -= offer.Record.Content.Size
+		}
+	}
+	if len(m.Hints) > 0 {
+		if err := rowstore.Hints(m.Hints).Validate(len(m.Offers)); err != nil {
+			return err
 		}
 	}
 	return m.ValidateUnits()

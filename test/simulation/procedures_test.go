@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -305,8 +306,8 @@ func (p *procedureRun) forceFailoverWithout(ctx context.Context, o *operator.Ope
 	})
 }
 
-// sendToPrimary repeats request until it succeeds.
-func (p *procedureRun) sendToPrimary(request s3client.Request) {
+// sendToPrimary repeats request until it succeeds, and returns the epoch of the response.
+func (p *procedureRun) sendToPrimary(request s3client.Request) (epoch object.Epoch) {
 	request.Bucket = "simulation"
 	require.NoError(p.t, p.waitForStatus(func(status *admin.Status) error {
 		endpoint := p.config.GetEndpoints(status.Primary)[p.listMachines(status.Primary)[0].id.GetIndex()]
@@ -315,29 +316,62 @@ func (p *procedureRun) sendToPrimary(request s3client.Request) {
 		if err := client.Do(&request, response); err != nil {
 			return err
 		}
-		return response.CheckStatus()
+		if err := response.CheckStatus(); err != nil {
+			return err
+		}
+		epoch = object.Epoch(require.Value(strconv.ParseUint(string(response.Header.Peek("x-epochstore-epoch")), 10, 32)))
+		return nil
 	}))
+	return epoch
 }
 
 // compactDeletedObject searches every file for an object that was deleted before a successful compaction.
+// If a failover overtakes the delete, the object must instead be a held copy, and a purge must erase that.
 func (p *procedureRun) compactDeletedObject() {
 	text := cryptorand.Text()
-	p.sendToPrimary(s3client.Request{Method: http.MethodPut, Key: "deleted", Headers: []s3client.Header{{Name: "x-amz-meta-caption", Value: text}}, Body: []byte(text)})
+	uploadEpoch := p.sendToPrimary(s3client.Request{Method: http.MethodPut, Key: "deleted", Headers: []s3client.Header{{Name: "x-amz-meta-caption", Value: text}}, Body: []byte(text)})
 	require.Value(p.admin.Verify(newRecoveryContext(p.t), admin.VerifyOptions{})) // It ships, so no failover retains a copy.
 	rollback := p.prepareRollback(p.machines)
-	p.sendToPrimary(s3client.Request{Method: http.MethodDelete, Key: "deleted"})
+	deleteEpoch := p.sendToPrimary(s3client.Request{Method: http.MethodDelete, Key: "deleted"})
 	if rollback != nil {
 		rollback(p.injector)
 	}
-	p.runInterrupted("compact", p.findPrimary(), nil, func(ctx context.Context, o *operator.Operator) error {
+	compact := func(ctx context.Context, o *operator.Operator) error {
 		_, err := o.Compact(ctx)
 		return err
-	})
-	for _, m := range p.machines {
-		if paths := require.Value(disksearch.ReadFiles(m.disk.CrashClone(vfs.CrashCloneCfg{}), "/")).FindPaths([]byte(text)); len(paths) > 0 {
-			p.t.Errorf("compact succeeded, but the deleted object remains in %v", paths)
-		}
 	}
+	p.runInterrupted("compact", p.findPrimary(), nil, compact)
+	paths := p.findPaths(text)
+	if len(paths) > 0 && p.isHeld("deleted", uploadEpoch, deleteEpoch) {
+		p.t.Logf("a failover has left a held copy in %v", paths)
+		p.sendToPrimary(s3client.Request{Method: http.MethodDelete, Key: "deleted", Query: "purge="})
+		p.runInterrupted("compact", p.findPrimary(), nil, compact)
+		paths = p.findPaths(text)
+	}
+	if len(paths) > 0 {
+		p.t.Errorf("compact succeeded, but the deleted object remains in %v", paths)
+	}
+}
+
+// findPaths returns the durable files of all machines that contain text.
+func (p *procedureRun) findPaths(text string) (paths []string) {
+	for _, m := range p.machines {
+		paths = append(paths, require.Value(disksearch.ReadFiles(m.disk.CrashClone(vfs.CrashCloneCfg{}), "/")).FindPaths([]byte(text))...)
+	}
+	return paths
+}
+
+// isHeld reports whether a failover has ended an epoch from uploadEpoch through deleteEpoch, and "drain undo" would restore key.
+func (p *procedureRun) isHeld(key string, uploadEpoch, deleteEpoch object.Epoch) bool {
+	require.NoError(p.t, p.waitForStatus(checkStandbyIsDrained))
+	records := require.Value(p.operator.Refresh(newRecoveryContext(p.t))).Epochs
+	return slices.ContainsFunc(records, func(record control.EpochRecord) bool {
+		if record.Epoch < uploadEpoch || record.Epoch > deleteEpoch || len(control.SelectHoldPeriods(records, record.Epoch)) == 0 {
+			return false
+		}
+		request := admin.UndoRequest{Epoch: record.Epoch, Bucket: "simulation", Prefix: key, IsDryRun: true}
+		return require.Value(p.admin.UndoRemovals(newRecoveryContext(p.t), request, func(admin.UndoneKey) error { return nil })).RestoredCount == 1
+	})
 }
 
 // forceFailoverWithBacklog loses the primary and the witness, of which one node may return with old disks.

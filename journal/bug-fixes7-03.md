@@ -1,19 +1,23 @@
 # fixes7-03: a recovery during the move of a vote can leave the old control group a quorum
 
 - Class: WRONG
-- State: open
+- State: fixed
 - Found by: an independent test of the control votes
-- Test: `TestRecoveredGroupDoesNotLeadBesideADepartingVoter` (internal/control/coordinator)
-- Cost: none
-- Known issue: If `control recover` runs while a vote is moving, and a partition during the command cuts off the witness, the departing voter and one more voter together, those can keep the old control group running beside the new one. Both then grant leases until the partition ends. If a node stops answering during the command, stop it until it can reach the others.
+- Test: `TestRecoveredGroupDoesNotLeadBesideADepartingVoter`, `TestRecoveryIsRepeatedWithoutAVoterThatMissedIt` (internal/control/coordinator)
+- Cost: if a voter stops during `control recover`, the new group has no leader until it returns, or the command is repeated with it in `--confirm-stopped`
 
-The command needs an answer from every running member, and an old group without a leader. So the partition must begin between that check and the delivery of the new configuration, and the old voters must then elect a leader.
-The test delivers the configuration directly. A node of the primary kept its lease for the old epoch while the new one was active.
+`control recover` ran while a vote was moving, and a partition during the command cut off the witness, the departing voter and one more voter together. They kept the old group running, and a node of the primary
+kept its lease for the old epoch while the new one was active.
 
-**Without a move, this cannot happen.** Four of the seven new voters are a quorum, and can leave five of the nine old votes. But an empty replica is confirmed only once five have adopted the configuration,
-and the other two have at most four votes. `TestRecoveredGroupDoesNotLeadWhileFiveOldVotesMissedTheCommand` checks that.
+**Cause.** The new group could start without two of its seven voters, which have at most four of the nine old votes. A departing voter had a vote in the old group and none in the new one, so it added a fifth.
+The same count fails while a group grows from three voters to seven.
 
-**Cause.** A departing voter has a vote in the old group and none in the new one, so it adds a fifth.
+**Fix.** Every running node that may vote in the old group is a voter of the new one, and the new group holds no election until each of them has answered a probe. A node answers only after it has destroyed its old replica.
+The command needs an answer from every running member anyway, and the argument no longer depends on the old group's size or weights.
 
-**Why it is open.** Keeping it as an eighth voter lets three miss the command, with the same five votes. Refusing a recovery during a move would be permanent, because only a leader ends the move.
-Weighting the witness in the new group from its start was not tried, because confirmation assumes that no group starts so.
+| Rejected | Reason |
+|---|---|
+| Only keep the departing voter, as an eighth | Three can then miss the command, with the same five votes |
+| Refuse a recovery during a move | It would be permanent, because only a leader ends the move |
+| Deliver the configuration to the departing voters first | The first one passes it on, so a second can still miss it |
+| Let the new leader wait before it activates the epoch | The group would have a leader, so the operator could not repeat the command without a voter that has failed |

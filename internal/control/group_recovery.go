@@ -12,9 +12,8 @@ import (
 // RecoverGroup returns the first Configuration of a new control group on the members
 // that are not in stopped, with a new epoch of the primary pending. generation is as for ForceFailoverAfter.
 //
-// Every running voter stays a voter, and destroys its old replica when it adopts the result. A quorum of the new group can leave five of the nine
-// old votes, but its empty replicas are confirmed only once all but two voters have adopted it, and two have at most four votes. So once
-// the new group has a leader, the old one renews no lease. DepartingVoters are not covered: see journal/bug-fixes7-03.md.
+// Every running node that may vote in the old group is a voter of the new one, and destroys its old replica when it adopts
+// the result. The new group holds no election until all of them have. So once it has a leader, the old one renews no lease.
 func (c *Configuration) RecoverGroup(generation uint32, stopped []topology.NodeID) (*Configuration, error) {
 	if c.ClusterVersion < release.VersionKeyUnits {
 		return nil, newInvalidError("the cluster version is %d, expected at least %d; stop one cluster and use failover --force", c.ClusterVersion, release.VersionKeyUnits)
@@ -31,14 +30,24 @@ func (c *Configuration) RecoverGroup(generation uint32, stopped []topology.NodeI
 	if err != nil {
 		return nil, err
 	}
+	oldVoters := c.Voters
+	if c.ClusterVersion >= release.VersionSettledKeys {
+		oldVoters = c.ListPossibleVoters()
+	}
 	// A rebuild retires nodes before their votes have moved.
-	voters := slices.Concat(SubtractNodes(c.Voters, slices.Concat(stopped, c.Retired)), SubtractNodes(next.Voters, c.Voters))
+	kept := SubtractNodes(oldVoters, slices.Concat(stopped, c.Retired))
+	voters := slices.Concat(kept, SubtractNodes(next.Voters, oldVoters))
 	if len(voters) < placement.MinVoterCount {
 		return nil, newInvalidError("only the nodes %v can vote, expected at least %d", voters, placement.MinVoterCount)
 	}
-	next.Voters = slices.Sorted(slices.Values(voters[:min(len(voters), len(c.Voters))]))
+	next.Voters = slices.Sorted(slices.Values(voters[:min(len(voters), max(len(kept), len(c.Voters)))]))
 	next.InitialVoters, next.Pending.Reason = next.Voters, ReasonRecovery
 	return next, nil
+}
+
+// startsRecoveredGroup reports whether c is a result of RecoverGroup, or follows one before its epoch is active.
+func (c *Configuration) startsRecoveredGroup() bool {
+	return c.ClusterVersion >= release.VersionSettledKeys && c.SkipsEpochs && c.Pending != nil && c.Pending.Reason == ReasonRecovery
 }
 
 // GetLogID identifies the Raft log that has committed c. Revisions are comparable only within one log, and two forced

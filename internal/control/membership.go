@@ -51,6 +51,7 @@ func (c *Configuration) ListAssignments(node topology.NodeID) []multiraft.Assign
 		}
 		assignments = append(assignments, multiraft.Assignment{
 			ID: c.GetControlGroup(), Replicas: voters, IsWitnessWeighted: c.IsWitnessWeighted, InitialReplicas: c.InitialVoters,
+			AwaitsAllReplicas: c.startsRecoveredGroup(),
 		})
 	}
 	if cluster := c.Clusters[node.GetSite()]; cluster != nil {

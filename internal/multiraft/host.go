@@ -189,7 +189,7 @@ func (h *Host) convergeGroups() {
 		h.loop.inbox.postTask(func() {
 			replica := h.loop.replicasByID[assignment.ID]
 			replica.desiredVoters, replica.slowNodes = desired, slowNodes
-			replica.desiresWeightedWitness = assignment.IsWitnessWeighted
+			replica.desiresWeightedWitness, replica.awaitsAllReplicas = assignment.IsWitnessWeighted, assignment.AwaitsAllReplicas
 		})
 	}
 	for id, group := range *h.groups.Swap(&groups) {

@@ -81,6 +81,8 @@ type Assignment struct {
 	// InitialReplicas are the voters with which the group was created. They must
 	// be the same on every node for the whole life of the group.
 	InitialReplicas []topology.NodeID
+	// AwaitsAllReplicas keeps the group from its first election until each of InitialReplicas has answered a probe.
+	AwaitsAllReplicas bool
 	// Incarnation is zero at first, and rises when the group is restarted after the loss of its
 	// quorum. A replica of a lower incarnation is discarded, unless it is Seed.
 	Incarnation uint32

@@ -47,6 +47,7 @@ type replica struct {
 
 	// desiresWeightedWitness is Assignment.IsWitnessWeighted.
 	desiresWeightedWitness bool
+	awaitsAllReplicas      bool // Of Assignment.
 
 	desiredVoters   []topology.NodeID
 	slowNodes       []topology.NodeID

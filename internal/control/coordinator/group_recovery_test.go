@@ -9,7 +9,6 @@ import (
 
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
-	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -64,7 +63,7 @@ func TestRecoveredGroupDoesNotLeadWhileFiveOldVotesMissedTheCommand(t *testing.T
 	})
 }
 
-// The vote of b2 is about to move to b3, so only two of the three old voters that miss the command are voters of the new group.
+// The vote of b2 is about to move to b3, so only two of the three old voters that miss the command are in Voters.
 func TestRecoveredGroupDoesNotLeadBesideADepartingVoter(t *testing.T) {
 	runTest(t, control.InitialOptions{DisableAutomaticFailover: true}, func(t *testing.T, d *deployment) {
 		settled := d.waitUntil("the witness is weighted", hasThreeVotesAtEachSite)
@@ -77,6 +76,35 @@ func TestRecoveredGroupDoesNotLeadBesideADepartingVoter(t *testing.T) {
 		require.NoError(t, err)
 		base := d.waitUntil("b2 is departing", func(c *control.Configuration) bool { return slices.Contains(c.DepartingVoters, departing) })
 		d.network.Heal()
-		knownbug.ExpectFailure(t, "fixes7-03", d.findLeaseBesideRecoveredGroup(base))
+		require.NoError(t, d.findLeaseBesideRecoveredGroup(base))
+		d.network.Heal()
+		d.waitUntil("the new epoch is active", func(c *control.Configuration) bool { return c.Epoch > base.Epoch && !c.SkipsEpochs })
+		d.checkLeases()
+	})
+}
+
+// A voter that stops during the command keeps the new group from its first election, so the operator can repeat the command without it.
+func TestRecoveryIsRepeatedWithoutAVoterThatMissedIt(t *testing.T) {
+	runTest(t, control.InitialOptions{DisableAutomaticFailover: true}, func(t *testing.T, d *deployment) {
+		base := d.waitUntil("the witness is weighted", hasThreeVotesAtEachSite)
+		missed := []topology.NodeID{topology.NewNodeID(b, 1)}
+		adopters := control.SubtractNodes(base.ListMemberIDs(), missed)
+		d.network.Partition(adopters, missed)
+		adopt := func(recovered *control.Configuration) {
+			for _, id := range adopters {
+				require.NoError(t, d.running[id].Adopt(recovered))
+			}
+			time.Sleep(30 * time.Second)
+		}
+		first := require.Value(base.RecoverGroup(0, nil))
+		adopt(first)
+		if epoch := d.getNode(a, 0).GetConfiguration().Epoch; epoch != base.Epoch {
+			t.Fatalf("the epoch is %d while voter %s lacks the recovery, expected %d", epoch, missed[0], base.Epoch)
+		}
+		second := require.Value(first.RecoverGroup(first.GetGeneration(), missed))
+		adopt(second)
+		if epoch := d.getNode(a, 0).GetConfiguration().Epoch; epoch != second.Pending.Epoch {
+			t.Errorf("the epoch is %d after the repeated recovery, expected %d", epoch, second.Pending.Epoch)
+		}
 	})
 }

@@ -15,4 +15,4 @@ A policy let everyone read objects with the tag `public=yes`. The owner changed 
 So the object also gets an empty alternative tag set, with which no tag satisfies an `Allow`. Dropping the tags instead would have disabled every `Deny` that names one.
 
 **What remains.** In those two cases the object has the earlier tags. If a policy allows everyone to read the prefix except for a tag, and the missing edit added that tag, the object is readable.
-The second case is open as [undo7-02-rest](bug-undo7-02-rest.md).
+[undo7-02-rest](bug-undo7-02-rest.md) has since fixed the second case.

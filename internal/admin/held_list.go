@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -69,6 +70,18 @@ func (h heldVersions) find(version object.VersionInfo) *gateway.RestorationSourc
 	return nil
 }
 
+// selectSource returns the source that restores version, which is a live version unless h has it.
+func (h heldVersions) selectSource(version object.VersionInfo) *gateway.RestorationSource {
+	source := *cmp.Or(h.find(version), &gateway.RestorationSource{Version: version})
+	for _, other := range h {
+		areNullVersions := version.GetID() == object.NullVersionID && other.Version.GetID() == object.NullVersionID
+		if areNullVersions && version.Version.After(other.Version.Version) && !other.Version.Flags.IsDeleteMarker() {
+			source.Predecessors = append(source.Predecessors, other)
+		}
+	}
+	return &source
+}
+
 // listShard returns what both clusters hold in one shard, by the object's name.
 func (s *heldSearch) listShard(ctx context.Context, id topology.ShardID) (map[string]heldVersions, error) {
 	objects := map[string]heldVersions{}
@@ -102,15 +115,16 @@ func (c *Client) RestoreHeldCopy(ctx context.Context, request gateway.Restoratio
 	if err != nil {
 		return gateway.WriteResult{}, err
 	}
-	candidates := slices.DeleteFunc(objects[request.Key], func(source gateway.RestorationSource) bool {
+	candidates := slices.DeleteFunc(slices.Clone(objects[request.Key]), func(source gateway.RestorationSource) bool {
 		isOtherVersion := request.VersionID != "" && request.VersionID != key.FormatVersionID(source.Version.GetID())
 		return isOtherVersion || source.Version.Flags.IsDeleteMarker()
 	})
 	if len(candidates) == 0 {
 		return gateway.WriteResult{}, fmt.Errorf("neither cluster holds such a copy of key %q from the failover that ended epoch %d", request.Key, request.Epoch)
 	}
-	request.Source = new(slices.MaxFunc(candidates, func(x, y gateway.RestorationSource) int {
+	newest := slices.MaxFunc(candidates, func(x, y gateway.RestorationSource) int {
 		return x.Version.GetPosition().Compare(y.Version.GetPosition())
-	}))
+	})
+	request.Source = objects[request.Key].selectSource(newest.Version)
 	return c.RestoreObject(ctx, request)
 }

@@ -203,7 +203,7 @@ func (r *undoRun) restoreKey(ctx context.Context, address shardAddress, name str
 	}
 	restoration := gateway.Restoration{
 		Bucket: r.request.Bucket, Key: name, NewKey: name, Epoch: r.request.Epoch,
-		Source: cmp.Or(held.find(*version), &gateway.RestorationSource{Version: *version}),
+		Source: held.selectSource(*version),
 	}
 	r.client.mutex.Lock()
 	node := cmp.Or(r.client.latest.shards[address.cluster][address.id].leader, r.taken.shards[address.cluster][address.id].leader)

@@ -54,14 +54,23 @@ func (c *MultipartSelfCopy) wasSettled(epoch object.Epoch) bool {
 	return !slices.ContainsFunc(c.ranges, func(copied *SelfCopyRange) bool { return copied.SettledEpoch < epoch })
 }
 
-// removeRevokedGrants limits the grants of the upload, and of record, to those of Source if the upload only restates
-// what a part found before the key was settled in epoch. A long copy outlasts shard.ReplacedStateWindow.
-func (c *MultipartSelfCopy) removeRevokedGrants(record *object.Record, epoch object.Epoch) {
+// updateRestatedState changes what the upload and record only restate of a source that a part found before the key was settled in
+// epoch. The grants are limited to those of Source, and the tags become its tags. A long copy outlasts shard.ReplacedStateWindow.
+func (c *MultipartSelfCopy) updateRestatedState(record *object.Record, epoch object.Epoch) {
 	metadata := &c.Upload.Metadata
-	mayBeStale := slices.ContainsFunc(c.ranges, func(copied *SelfCopyRange) bool { return copied.RestatesGrants && copied.SettledEpoch < epoch })
-	if mayBeStale && !record.ACL.Grants.IsSubsetOf(c.Source.ACL.Grants, metadata.Owner) {
+	var mayHaveStaleGrants, mayHaveStaleTags bool
+	for _, copied := range c.ranges {
+		if copied.SettledEpoch < epoch {
+			mayHaveStaleGrants, mayHaveStaleTags = mayHaveStaleGrants || copied.RestatesGrants, mayHaveStaleTags || copied.RestatesTags
+		}
+	}
+	if mayHaveStaleGrants && !record.ACL.Grants.IsSubsetOf(c.Source.ACL.Grants, metadata.Owner) {
 		record.ACL.Grants = object.IntersectGrants(record.ACL.Grants, c.Source.ACL.Grants)
 		metadata.Grants = record.ACL.Grants
+	}
+	if tags := c.Source.Tags; mayHaveStaleTags {
+		record.Tags.Values, record.Tags.Alternatives = tags.Values, tags.Alternatives
+		metadata.Tags, metadata.AlternativeTags = tags.Values, tags.Alternatives
 	}
 }
 
@@ -91,7 +100,7 @@ func (g *Gateway) completeSelfCopy(ctx context.Context, bucket Bucket, write *pe
 	if isSourceCurrent {
 		write.Restated = selfCopy.describeRestatedState()
 		selfCopy.Condition.Restated = write.Restated
-		selfCopy.removeRevokedGrants(write.Record, configuration.Epoch)
+		selfCopy.updateRestatedState(write.Record, configuration.Epoch)
 	}
 	switch {
 	case !isSourceCurrent && !selfCopy.wasSettled(configuration.Epoch):

@@ -40,6 +40,8 @@ type Restoration struct {
 type RestorationSource struct {
 	Version  object.VersionInfo
 	Clusters []topology.Site // Those that hold a copy, in the order in which to try them. It is empty for a live version.
+	// Predecessors are the held contents that Version has replaced as the null version. An edit that was made on one may govern Version.
+	Predecessors []RestorationSource `json:",omitempty"`
 }
 
 // RestoreObject writes a retained copy or a version as a new object with the same body, owner, headers and
@@ -64,8 +66,11 @@ func (g *Gateway) RestoreObject(ctx context.Context, request Restoration) (Write
 func (g *Gateway) restoreHeldCopy(ctx context.Context, source, target Bucket, request Restoration) (WriteResult, error) {
 	version := request.Source.Version
 	var copies []*Object
-	var merged object.Record
 	var failures []error
+	merged, err := g.mergePredecessors(ctx, source.makeKey(request.Key), request)
+	if err != nil {
+		return WriteResult{}, err
+	}
 	for _, cluster := range request.Source.Clusters {
 		held, err := g.readRetained(ctx, cluster, source.makeKey(request.Key).MakeVersionKey(version.GetID()), request.Epoch, version.Version)
 		if err != nil {
@@ -83,6 +88,23 @@ func (g *Gateway) restoreHeldCopy(ctx context.Context, source, target Bucket, re
 		failures = append(failures, err)
 	}
 	return WriteResult{}, errors.Join(failures...)
+}
+
+// mergePredecessors returns the merge of the records of request.Source.Predecessors that are still held. It reads no packed body.
+func (g *Gateway) mergePredecessors(ctx context.Context, key object.Key, request Restoration) (merged object.Record, err error) {
+	for _, predecessor := range request.Source.Predecessors {
+		for _, cluster := range predecessor.Clusters {
+			address := g.findAddress(cluster, key)
+			reply, err := g.router.ReadRetained(ctx, address, key.MakeVersionKey(object.NullVersionID), request.Epoch, predecessor.Version.Version)
+			if err != nil {
+				return merged, fmt.Errorf("read the held copy of version %v from %s: %w", predecessor.Version.Version, address, err)
+			}
+			if reply.Record != nil {
+				merged = object.Merge(merged, *reply.Record)
+			}
+		}
+	}
+	return merged, nil
 }
 
 func (g *Gateway) writeRestoration(ctx context.Context, bucket Bucket, request Restoration, retained *Object) (result WriteResult, err error) {

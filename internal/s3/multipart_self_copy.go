@@ -24,6 +24,7 @@ func (r *request) describeSelfCopyRange(upload *gateway.Upload, source *copySour
 		Version: record.Content.Version, Origin: record.Content.GetOrigin(), Offset: offset, WasCurrent: true,
 		SettledEpoch: r.pulls.GetSettledEpoch(r.bucket, r.key), HasVersionID: source.hasVersionID, HasCondition: source.conditions.namesContent(),
 		RestatesGrants: object.Grants(upload.Metadata.Grants).Restates(record.ACL.Grants, upload.Metadata.Owner),
+		RestatesTags:   r.restatesTags(upload.Metadata.Tags, record),
 	}
 	if source.hasVersionID && r.bucket.IsVersioned() {
 		current, err := r.server.gateway.HeadObject(r.server.ctx, r.bucket, r.key)
@@ -50,10 +51,13 @@ func (r *request) runMultipartSelfCopy(selfCopy *gateway.MultipartSelfCopy) (gat
 	if selfCopy.HasVersionID() {
 		source.versionID, source.hasVersionID = r.bucket.FormatVersionID(r.key, record.GetVersionID()), true
 	}
-	// An upload has no tagging directive, so clients restate the tags in order to keep them.
-	keepsTags := haveSameTags(metadata.Tags, record.Tags.Values) && (record.Tags.IsEmpty() || r.mayReadTags(r.bucket, r.key, r.versionID, record))
-	options := copyOptions{metadata: metadata, replacesHeaders: true, replacesTags: !keepsTags, condition: selfCopy.Condition, isAuthorized: true}
+	options := copyOptions{metadata: metadata, replacesHeaders: true, replacesTags: !r.restatesTags(metadata.Tags, record), condition: selfCopy.Condition, isAuthorized: true}
 	return r.copyOntoSameKey(&source, &options)
+}
+
+// restatesTags reports whether an upload with tags keeps those of source. It has no tagging directive, so clients restate them for that.
+func (r *request) restatesTags(tags []object.Pair, source *object.Record) bool {
+	return haveSameTags(tags, source.Tags.Values) && (source.Tags.IsEmpty() || r.mayReadTags(r.bucket, r.key, r.versionID, source))
 }
 
 // haveSameTags ignores the order. The names in a tag set are distinct.

@@ -6156,8 +6156,8 @@ func (z *ScanBoundEdits) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SelfCopyRange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Version")
@@ -6174,6 +6174,7 @@ func (z *SelfCopyRange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.HasVersionID)
 	o = msgp.AppendBool(o, z.HasCondition)
 	o = msgp.AppendBool(o, z.RestatesGrants)
+	o = msgp.AppendBool(o, z.RestatesTags)
 	return
 }
 
@@ -6254,6 +6255,14 @@ func (z *SelfCopyRange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RestatesTags, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RestatesTags")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6268,7 +6277,7 @@ func (z *SelfCopyRange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SelfCopyRange) Msgsize() (s int) {
-	s = 1 + z.Version.Msgsize() + z.Origin.Msgsize() + msgp.Int64Size + msgp.BoolSize + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Version.Msgsize() + z.Origin.Msgsize() + msgp.Int64Size + msgp.BoolSize + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

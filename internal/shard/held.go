@@ -97,14 +97,34 @@ func (tx *transaction) holdMarker(row *recordRow, record *object.Record) error {
 	return nil
 }
 
-// storeHeld stores retained with a held copy of record. A restored object is private, so the copy has no grants.
+// selectHeldFields returns what a held copy keeps of record. A restored object is private, so it has no grants.
+// It keeps the edits beneath bound ones, because those also govern any newer content that an undo restores instead.
+func selectHeldFields(record *object.Record) object.Record {
+	held := object.Record{Content: record.Content, Headers: record.Headers, Tags: record.Tags}
+	if record.Unbound == nil {
+		return held
+	}
+	unbound := object.Fields{Headers: record.Unbound.Headers, Tags: record.Unbound.Tags}
+	if unbound.Headers.Version == record.Content.Version {
+		unbound.Headers.Values = nil
+	}
+	if unbound.Tags.Version == record.Content.Version {
+		unbound.Tags.Values, unbound.Tags.Alternatives = nil, nil
+	}
+	if unbound.GetLatestVersion() != (object.Version{}) {
+		held.Unbound = &unbound
+	}
+	return held
+}
+
+// storeHeld stores retained with a held copy of record.
 func (tx *transaction) storeHeld(retained *retainedRow, record *object.Record) {
 	index, found := tx.state.searchHolds(tx.hold.epoch)
 	if !found {
 		tx.state.Holds = slices.Insert(tx.state.Holds, index, Hold{Epoch: tx.hold.epoch})
 	}
 	hold := &tx.state.Holds[index]
-	retained.Held = &heldCopy{Epoch: hold.Epoch, Sequence: hold.NextSequence, Record: object.Record{Content: record.Content, Headers: record.Headers, Tags: record.Tags}}
+	retained.Held = &heldCopy{Epoch: hold.Epoch, Sequence: hold.NextSequence, Record: selectHeldFields(record)}
 	hold.NextSequence++
 	tx.setRow(retained.rowKey, &retained.retainedContent, retained.body)
 	tx.countHeld(retained, 1)

@@ -20,8 +20,8 @@ type SelfCopyRange struct {
 	SettledEpoch object.Epoch
 	HasVersionID bool // The request named the version.
 	HasCondition bool // The request had a condition on the source's ETag or date.
-	// RestatesGrants says that the upload states the grants which that version had.
-	RestatesGrants bool
+	// RestatesGrants and RestatesTags say that the upload states the grants, or the tags, which that version had.
+	RestatesGrants, RestatesTags bool
 }
 
 // selfCopyRangeHeaderName names the header of a part's record that holds its encoded SelfCopyRange.

@@ -97,7 +97,8 @@ func TestMultipartSelfCopyKeepsATagEditThatDrainsBeforeItsCompletion(t *testing.
 			f.requireOtherUserStatus(key, "", http.StatusForbidden)
 		}
 		copies["after-drain"].requireCompletionStatus(http.StatusOK)
-		knownbug.ExpectFailure(f.t, "last7-01", f.checkReadIsDenied("after-drain"))
+		f.requireReplicatedStatus("after-drain", http.StatusForbidden)
+		f.requireHeader("after-drain", noCacheHeader)
 	})
 }
 
@@ -108,19 +109,30 @@ func TestUndoKeepsATagEditThatWasMadeOnOlderContent(t *testing.T) {
 			{"Effect": "Deny", "Principal": "*", "Action": "s3:GetObject", "Resource": "arn:aws:s3:::simulation/*",
 			"Condition": {"StringEquals": {"s3:ExistingObjectTag/audience": "family"}}}]}`
 		f.requireStatus(topology.ClusterA, s3client.Request{Method: http.MethodPut, Query: "policy=", Body: []byte(policy)}, http.StatusNoContent, "the policy")
-		keys := []string{"overwritten", "unchanged"}
+		keys := []string{"bound", "bound-above-unbound", "overwritten", "unchanged"}
 		for _, key := range keys {
 			f.putResource(key, "", "shipped")
 		}
-		f.runFailback(func(topology.Site) { f.putResource("overwritten", "", "unshipped") }, func(b topology.Site) {
-			for _, key := range keys {
+		f.runFailback(func(topology.Site) {
+			for _, key := range keys[:3] {
+				f.putResource(key, "", "unshipped")
+			}
+		}, func(b topology.Site) {
+			for _, key := range keys[1:] {
 				f.setAudience(b, key, "family")
 				require.NoError(f.t, f.checkReadIsDenied(key))
+			}
+			for key, audience := range map[string]string{"bound": "family", "bound-above-unbound": "public"} {
+				f.sendPut(key, "tagging=&versionId=null", []byte("<Tagging><TagSet><Tag><Key>audience</Key><Value>"+audience+"</Value></Tag></TagSet></Tagging>"))
+			}
+			for _, key := range keys {
 				f.deleteVersion(b, key, "")
 			}
 		})
 		f.requireUndo(firstEpochUndo, keys...)
-		require.NoError(f.t, f.checkReadIsDenied("unchanged"))
-		knownbug.ExpectFailure(f.t, "undo7-02-rest", f.checkReadIsDenied("overwritten"))
+		f.requireReplicatedStatus("bound", http.StatusOK) // The drain would have cancelled its edit.
+		for _, key := range keys[1:] {
+			require.NoError(f.t, f.checkReadIsDenied(key))
+		}
 	})
 }

@@ -85,9 +85,10 @@ func fillBacklog(status *ClusterStatus, taken *snapshot, cluster topology.Site) 
 	shards := taken.shards[cluster]
 	shipped := object.Epoch(math.MaxUint32).GetEndVersion()
 	age, ageByEpoch := 0.0, map[object.Epoch]float64{}
-	status.DeferredObjects = new(int64)
+	status.DeferredObjects, status.ShippedCorrections = new(int64), new(true)
 	for _, state := range shards {
 		*status.DeferredObjects += state.Status.DeferredObjects
+		*status.ShippedCorrections = *status.ShippedCorrections && state.Status.ShippedCorrections
 		if seconds := state.Progress.RoundTrip.Seconds(); seconds > 0 && (status.LinkRoundTripSeconds == nil || seconds < *status.LinkRoundTripSeconds) {
 			status.LinkRoundTripSeconds = &seconds
 		}

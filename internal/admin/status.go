@@ -99,6 +99,8 @@ type ClusterStatus struct {
 	BacklogByEpoch []EpochBacklog `json:"backlog_by_epoch"`
 	// DeferredObjects is the part of the backlog that waits for its content to be shipped.
 	DeferredObjects *int64 `json:"deferred_objects"`
+	// ShippedCorrections says that the other cluster has merged every delete and edit that needs no body.
+	ShippedCorrections *bool `json:"shipped_corrections"`
 	// LinkRoundTripSeconds is the shortest that a shard has measured to the other cluster.
 	LinkRoundTripSeconds *float64 `json:"link_round_trip_seconds"`
 	// SupersededByEpoch counts the shipped objects of which a part lost to a later write.

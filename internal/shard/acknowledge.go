@@ -16,6 +16,8 @@ type EntryResult struct {
 // and that nothing shows which registers had changed. That is the case for a delete.
 var ResultOverwritten = EntryResult{Superseded: object.ContentRegister}
 
+func (r EntryResult) needsRetention() bool { return r.Superseded != 0 && r != ResultOverwritten }
+
 func (r EntryResult) encode() byte { return byte(r.Applied | r.Superseded<<object.RegisterCount) }
 
 func decodeEntryResult(encoded byte) EntryResult {
@@ -79,7 +81,7 @@ func (s *Shard) findOverwrittenChanges(entry *DirtyEntry, record *object.Record)
 // Acknowledge clears the claimed entries in [From, To). The peer has durably
 // merged the record of each, as read after the claim, unless the entry is in
 // Deferred or Coalesced. Once no claimed entry remains, it claims all the others. It
-// has no effect unless From is the head of the list, and no result.
+// has no result, and no effect unless From is the head of the list and EarlyCount is the number of early results in the range.
 type Acknowledge struct {
 	From, To uint64
 	// AddDeferred, AddResult and AddCoalesced set the other fields.
@@ -90,6 +92,7 @@ type Acknowledge struct {
 	// FirstDeferred is the oldest change of Deferred, or zero in a command of release 1.0.0.
 	FirstDeferred object.Version
 	Offered       []OfferedEntry // Set by AddOffered.
+	EarlyCount    uint64         // The number of calls of AddEarlyResult.
 }
 
 // OfferedEntry holds the versions of the record that was offered for the superseded entry at Position.
@@ -113,8 +116,19 @@ type CoalescedEntry struct {
 
 // AddResult records a result of Shard.ComputeResult.
 func (a *Acknowledge) AddResult(entry *DirtyEntry, result EntryResult) {
+	a.Counters.addResult(entry.GetEpoch(), entry.Size, result)
+	a.setResult(entry, result)
+}
+
+// AddEarlyResult repeats the result that AcknowledgeEarly has recorded and counted, for the drain log.
+func (a *Acknowledge) AddEarlyResult(entry *DirtyEntry, result EntryResult) {
+	findOrInsertCounters(&a.Counters.Increments, entry.GetEpoch())
+	a.setResult(entry, result)
+	a.EarlyCount++
+}
+
+func (a *Acknowledge) setResult(entry *DirtyEntry, result EntryResult) {
 	index := int(entry.Position - a.From)
-	a.Counters.addResult(entry, result)
 	if index >= len(a.Results) {
 		a.Results = append(a.Results, make([]byte, index+1-len(a.Results))...)
 	}
@@ -132,7 +146,7 @@ func (a *Acknowledge) AddDeferred(deferred DeferredEntry) {
 // AddCoalesced clears entry because the deferred entry at position into, which has
 // the same key and epoch, will ship its changes.
 func (a *Acknowledge) AddCoalesced(entry *DirtyEntry, into uint64) {
-	a.Counters.addResult(entry, EntryResult{})
+	a.Counters.addResult(entry.GetEpoch(), entry.Size, EntryResult{})
 	a.Coalesced = append(a.Coalesced, CoalescedEntry{Key: entry.Key, Position: entry.Position, Into: into})
 }
 
@@ -140,6 +154,10 @@ func (a *Acknowledge) apply(tx *transaction) (any, error) {
 	state := &tx.state
 	if a.From != state.Dirty.Head || a.To < a.From || a.To > state.Claimed || uint64(len(a.Results)) > a.To-a.From {
 		return nil, nil
+	}
+	early, err := tx.getView().readEarlyResults(a.From, a.To)
+	if err != nil || early.countResults() != a.EarlyCount { // An AcknowledgeEarly can commit after its proposer stopped waiting.
+		return nil, err
 	}
 	if state.DeferredCount == 0 {
 		state.FirstDeferred = a.FirstDeferred
@@ -154,11 +172,12 @@ func (a *Acknowledge) apply(tx *transaction) (any, error) {
 	}
 	tx.updateCounters(&a.Counters)
 	tx.savePage(&tx.buffers.dirtyPage)
-	if err := a.retainSupersededEntries(tx); err != nil {
+	if err := a.retainSupersededEntries(tx, early); err != nil {
 		return nil, err
 	}
 	tx.logAcknowledged(a)
 	tx.deleteDirtyPages(a.From, a.To)
+	tx.deleteEarlyResults(a.To)
 	state.Dirty.Head = a.To
 	if a.To == state.Claimed {
 		state.Claimed = state.Dirty.Tail
@@ -166,10 +185,8 @@ func (a *Acknowledge) apply(tx *transaction) (any, error) {
 	if a.To == a.From || state.Dirty.isEmpty() {
 		return nil, nil
 	}
-	oldest, err := readQueue[DirtyEntry](tx.batch, prefixDirty, a.To, a.To+1)
-	if err == nil {
-		state.OldestDirty = oldest[0].OldestChange
-	}
+	oldest, err := tx.readDirtyEntry(a.To)
+	state.OldestDirty = oldest.OldestChange
 	return nil, err
 }
 
@@ -184,7 +201,7 @@ func (tx *transaction) moveDirtyPosition(coalesced CoalescedEntry) error {
 	return err
 }
 
-func (a *Acknowledge) retainSupersededEntries(tx *transaction) (err error) {
+func (a *Acknowledge) retainSupersededEntries(tx *transaction, early EarlyResults) (err error) {
 	var page []DirtyEntry // From a superseded entry to the end of its page.
 	offered := make(map[uint64]*object.Versions, len(a.Offered))
 	for _, entry := range a.Offered {
@@ -192,7 +209,7 @@ func (a *Acknowledge) retainSupersededEntries(tx *transaction) (err error) {
 	}
 	for index, encoded := range a.Results {
 		result, position := decodeEntryResult(encoded), a.From+uint64(index)
-		if result.Superseded == 0 || result == ResultOverwritten {
+		if _, isEarly := early.Find(position); isEarly || !result.needsRetention() {
 			continue
 		}
 		if len(page) == 0 || page[len(page)-1].Position < position {

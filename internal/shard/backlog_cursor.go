@@ -7,11 +7,14 @@ import (
 //msgp:ignore BacklogCursor
 
 // BacklogCursor reads the dirty list and the deferred lists as of the moment it was opened,
-// so it misses no entry that moves from one to the other.
+// so it misses no entry that moves from one to the other. It skips the entries with an early result.
 type BacklogCursor struct {
-	rows    rowstore.Iterator
-	isValid bool
-	head    uint64
+	rows     rowstore.Iterator
+	isValid  bool
+	head     uint64
+	shard    *Shard
+	early    EarlyResults // Of the positions below earlyEnd.
+	earlyEnd uint64
 }
 
 // OpenBacklogCursor returns a cursor at the oldest dirty entry. The caller must close it.
@@ -22,7 +25,7 @@ func (s *Shard) OpenBacklogCursor() (*BacklogCursor, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &BacklogCursor{rows: rows, isValid: rows.First(), head: head}, nil
+	return &BacklogCursor{rows: rows, isValid: rows.First(), head: head, shard: s}, nil
 }
 
 // HasMore reports whether VisitEntries has rows left to read.
@@ -39,15 +42,33 @@ func (c *BacklogCursor) VisitEntries(count int, visit func(*DirtyEntry)) error {
 			if rest = nil; isPage {
 				value, rest = cutPageEntry(value)
 			}
+			entry = DirtyEntry{} // An older format lacks the last fields.
 			if err := decodeValue(rowKey, rowstore.Row{Value: value}, &entry); err != nil {
 				return err
 			}
-			if !isPage || entry.Position >= c.head {
-				visit(&entry)
+			if isPage {
+				if isAcknowledged, err := c.isAcknowledged(entry.Position); err != nil {
+					return err
+				} else if isAcknowledged {
+					continue
+				}
 			}
+			visit(&entry)
 		}
 	}
 	return nil
+}
+
+func (c *BacklogCursor) isAcknowledged(position uint64) (_ bool, err error) {
+	if position < c.head {
+		return true, nil
+	}
+	if position >= c.earlyEnd {
+		c.earlyEnd = position + earlyPageLength
+		c.early, err = c.shard.ReadEarlyResults(position, c.earlyEnd)
+	}
+	_, found := c.early.Find(position)
+	return found, err
 }
 
 // Close releases the cursor, and returns the error that ended its rows, if any.

@@ -69,6 +69,8 @@ const (
 	kindScanBoundEdits
 
 	kindReleaseHeld commandKind = 37
+
+	kindAcknowledgeEarly commandKind = 50
 )
 
 func (*Write) getKind() commandKind                 { return kindWrite }
@@ -77,6 +79,7 @@ func (*FenceBucket) getKind() commandKind           { return kindFenceBucket }
 func (*AdvanceEpoch) getKind() commandKind          { return kindAdvanceEpoch }
 func (*Merge) getKind() commandKind                 { return kindMerge }
 func (*Acknowledge) getKind() commandKind           { return kindAcknowledge }
+func (*AcknowledgeEarly) getKind() commandKind      { return kindAcknowledgeEarly }
 func (*SettleDeferred) getKind() commandKind        { return kindSettleDeferred }
 func (*CollectTombstones) getKind() commandKind     { return kindCollectTombstones }
 func (*DropBlobs) getKind() commandKind             { return kindDropBlobs }
@@ -115,6 +118,7 @@ var commandConstructors = [...]func() Command{
 	kindAdvanceEpoch:          func() Command { return new(AdvanceEpoch) },
 	kindMerge:                 func() Command { return new(Merge) },
 	kindAcknowledge:           func() Command { return new(Acknowledge) },
+	kindAcknowledgeEarly:      func() Command { return new(AcknowledgeEarly) },
 	kindSettleDeferred:        func() Command { return new(SettleDeferred) },
 	kindCollectTombstones:     func() Command { return new(CollectTombstones) },
 	kindDropBlobs:             func() Command { return new(DropBlobs) },

@@ -32,10 +32,10 @@ type CounterUpdate struct {
 	LegacyKeys []legacySupersededKey
 }
 
-func (u *CounterUpdate) addResult(entry *DirtyEntry, result EntryResult) {
-	increment := findOrInsertCounters(&u.Increments, entry.GetEpoch())
+func (u *CounterUpdate) addResult(epoch object.Epoch, size int64, result EntryResult) {
+	increment := findOrInsertCounters(&u.Increments, epoch)
 	increment.SettledObjects++
-	increment.SettledBytes += entry.Size
+	increment.SettledBytes += size
 	for index := range object.RegisterCount {
 		increment.Applied[index] += int64(result.Applied >> index & 1)
 		increment.Superseded[index] += int64(result.Superseded >> index & 1)

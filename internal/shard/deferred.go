@@ -75,7 +75,7 @@ func (s *SettleDeferred) apply(tx *transaction) (any, error) {
 				settled.Result = EntryResult{Applied: settled.Result.Applied | settled.Result.Superseded}
 			}
 		}
-		update.addResult(&entry, settled.Result)
+		update.addResult(entry.GetEpoch(), entry.Size, settled.Result)
 		if s.IsLegacy {
 			if settled.Result.Superseded != 0 {
 				update.LegacyKeys = append(update.LegacyKeys, legacySupersededKey{entry.GetEpoch(), entry.Key, settled.Result.Superseded})

@@ -27,7 +27,13 @@ type DirtyEntry struct {
 	Key          object.Key
 	OldestChange ChangeStamp
 	Size         int64 // Of the unshipped content, within sizeTolerance.
+	// IsNew says that the oldest change created the object, so the peer shows nothing that the entry corrects.
+	// It only orders the shipping, and needs release.VersionSettledKeys.
+	IsNew bool
 }
+
+// IsCorrection reports whether the peer may show a state that the entry's changes replace.
+func (e *DirtyEntry) IsCorrection() bool { return !e.IsNew && e.GetEpoch() != 0 }
 
 // sizeTolerance is the change in an object's size below which its unclaimed
 // entry is not rewritten. Size only feeds the backlog's byte count.
@@ -35,6 +41,12 @@ const sizeTolerance = 64 << 10
 
 // markDirty records that change is about to be merged into row.
 func (tx *transaction) markDirty(row *recordRow, change *object.Record, time int64) error {
+	namespace := row.key.GetNamespace()
+	return tx.addDirtyChange(row, change, time, namespace == object.NamespaceUploads || namespace == object.NamespaceParts)
+}
+
+// addDirtyChange is markDirty. mayBeNew says that no other row holds a state that change replaces.
+func (tx *transaction) addDirtyChange(row *recordRow, change *object.Record, time int64, mayBeNew bool) error {
 	var size int64
 	changesContent := change.Content.Version != object.Version{}
 	if changesContent {
@@ -46,7 +58,8 @@ func (tx *transaction) markDirty(row *recordRow, change *object.Record, time int
 	}
 	if !canCoalesce {
 		row.DirtyPosition = tx.state.Dirty.Tail
-		return tx.enqueueDirty(DirtyEntry{Key: row.key, OldestChange: ChangeStamp{Version: tx.state.Version, Time: time}, Size: size})
+		isNew := mayBeNew && !row.exists && changesContent && change.HasContent() && tx.clusterVersion >= release.VersionSettledKeys
+		return tx.enqueueDirty(DirtyEntry{Key: row.key, OldestChange: ChangeStamp{Version: tx.state.Version, Time: time}, Size: size, IsNew: isNew})
 	}
 	if !changesContent || max(size, row.Record.Content.Size) <= sizeTolerance {
 		return nil
@@ -65,9 +78,17 @@ func (tx *transaction) canCoalesceInto(position uint64) (bool, error) {
 	if tx.clusterVersion < release.VersionKeyUnits || state.OldestDirty.Version.Epoch == state.Version.Epoch {
 		return true, nil
 	}
+	entry, err := tx.readDirtyEntry(position)
+	return err == nil && entry.GetEpoch() == state.Version.Epoch, err
+}
+
+func (tx *transaction) readDirtyEntry(position uint64) (DirtyEntry, error) {
 	tx.savePage(&tx.buffers.dirtyPage)
 	entries, err := readQueue[DirtyEntry](tx.batch, prefixDirty, position, position+1)
-	return err == nil && entries[0].GetEpoch() == state.Version.Epoch, err
+	if err != nil {
+		return DirtyEntry{}, err
+	}
+	return entries[0], nil
 }
 
 // resizeDirty rewrites the page of the entry at position.
@@ -105,6 +126,11 @@ func (s *Shard) GetDirtyRange() (head, claimed, tail uint64) {
 	state := s.published.Load()
 	return state.Dirty.Head, state.Claimed, state.Dirty.Tail
 }
+
+// GetCorrectedEnd returns the position below which the peer has answered every correction without an attached body.
+func (s *Shard) GetCorrectedEnd() uint64 { return s.published.Load().getCorrectedEnd() }
+
+func (s *state) getCorrectedEnd() uint64 { return max(s.Dirty.Head, s.CorrectedEnd) }
 
 // ListDirty returns the entries in [from, to). It may fail if some are acknowledged already.
 func (s *Shard) ListDirty(from, to uint64) ([]DirtyEntry, error) {

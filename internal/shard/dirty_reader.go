@@ -10,7 +10,7 @@ import (
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 
-//msgp:ignore DirtyReader DirtyObject readAheadRow
+//msgp:ignore DirtyReader DirtyFilter DirtyObject readAheadRow
 
 const (
 	// readAheadLength is the number of entries whose records are looked up together. The
@@ -25,24 +25,36 @@ const (
 	maxReadRecordsSize = 1 << 20
 	// listStepLength is the number of entries that are decoded without yielding the processor.
 	listStepLength = 512
+	// maxListedLength bounds the entries of one lookup, including those that the filter skips.
+	maxListedLength = 4 * readAheadLength
 )
+
+// DirtyFilter selects the objects that a DirtyReader returns. A nil function selects all.
+type DirtyFilter struct {
+	SelectsEntry  func(*DirtyEntry) bool                 // No record is read for the others.
+	SelectsRecord func(*DirtyEntry, *object.Record) bool // It is not called for a collected record.
+	OnSkip        func(*DirtyEntry)                      // Read calls it for each entry that it passes without returning it.
+}
 
 // DirtyReader reads claimed entries of the dirty list in order, with their objects.
 // A record may be seconds old, but is always read after the reader was created.
 type DirtyReader struct {
+	Filter DirtyFilter // It must be set before the first Read.
+
 	shard      *Shard
 	needsBody  func(*DirtyEntry, *object.Record) bool
 	from, to   uint64 // The positions that are not yet read ahead.
 	nextLength uint64
 
-	// The entries that are read ahead, and the key and the row of each.
+	// The entries that are read ahead, and the rows of the selected ones.
 	entries []DirtyEntry
-	rowKeys [][]byte
 	rows    []readAheadRow
 }
 
 type readAheadRow struct {
 	rowstore.Row
+	entry                          *DirtyEntry
+	rowKey                         []byte
 	exists, isOversized, needsUnit bool
 	covering                       object.Version // The result of findCoveringVersion.
 }
@@ -63,40 +75,67 @@ func (s *Shard) NewDirtyReader(from, to uint64, needsBody func(*DirtyEntry, *obj
 	return &DirtyReader{shard: s, needsBody: needsBody, from: from, to: to, nextLength: minReadAheadLength + rand.Uint64N(readAheadLength-minReadAheadLength)}
 }
 
-// Read returns up to maxCount further objects without their bodies, and stops once those reach
-// maxBodyBytes or the records reach maxReadRecordsSize. It returns at least one, unless the range has ended.
+// GetPosition returns the position of the first entry that Read has neither returned nor skipped.
+func (r *DirtyReader) GetPosition() uint64 { return r.from - uint64(len(r.entries)) }
+
+// Read returns up to maxCount further objects without their bodies, and stops once those reach maxBodyBytes or the
+// records reach maxReadRecordsSize. It advances until the range has ended, but with a filter it may return no object.
 func (r *DirtyReader) Read(maxCount, maxBodyBytes int) ([]DirtyObject, error) {
 	if len(r.entries) == 0 {
 		if err := r.readAhead(); err != nil {
 			return nil, err
 		}
 	}
-	maxCount = min(maxCount, len(r.entries))
-	objects, records := make([]DirtyObject, maxCount), make([]storedRecord, maxCount)
-	table, count := r.shard.table.Load(), 0
-	for bodyBytes, recordBytes := 0, 0; count < maxCount && bodyBytes < maxBodyBytes && recordBytes < maxReadRecordsSize; count++ {
-		dirty, row := &objects[count], r.rows[count]
-		if row.isOversized {
-			var err error
-			if row.Row, row.exists, err = table.Get(r.rowKeys[count]); err != nil {
-				return nil, err
-			}
-		}
-		if dirty.Entry = &r.entries[count]; !row.exists {
+	maxCount = min(maxCount, len(r.rows))
+	objects, records := make([]DirtyObject, 0, maxCount), make([]storedRecord, maxCount)
+	for bodyBytes, recordBytes := 0, 0; len(r.entries) > 0; r.entries = r.entries[1:] {
+		entry := &r.entries[0]
+		if len(r.rows) == 0 || r.rows[0].entry != entry {
+			r.skipEntry(entry)
 			continue
 		}
-		if err := decodeValue(r.rowKeys[count], row.Row, &records[count]); err != nil {
+		if len(objects) == maxCount || bodyBytes >= maxBodyBytes || recordBytes >= maxReadRecordsSize {
+			break
+		}
+		row, stored := &r.rows[0], &records[len(objects)]
+		dirty, err := r.decodeObject(row, stored)
+		if err != nil {
 			return nil, err
 		}
-		recordBytes += len(row.Value)
-		dirty.Record, dirty.NeedsUnit = &records[count].Record, row.needsUnit
-		applyCoveringVersion(dirty.Record, row.covering)
-		if !row.Body.IsEmpty() && !dirty.Record.Content.Deleted && r.needsBody(dirty.Entry, dirty.Record) {
-			dirty.neededBody, bodyBytes = row.Body, bodyBytes+int(row.Body.GetLength())
+		r.rows, recordBytes = r.rows[1:], recordBytes+len(row.Value)
+		if selects := r.Filter.SelectsRecord; selects != nil && row.exists && !selects(entry, dirty.Record) {
+			*stored = storedRecord{}
+			r.skipEntry(entry)
+			continue
 		}
+		objects, bodyBytes = append(objects, dirty), bodyBytes+int(dirty.neededBody.GetLength())
 	}
-	r.entries, r.rowKeys, r.rows = r.entries[count:], r.rowKeys[count:], r.rows[count:]
-	return objects[:count], nil
+	return objects, nil
+}
+
+func (r *DirtyReader) skipEntry(entry *DirtyEntry) {
+	if r.Filter.OnSkip != nil {
+		r.Filter.OnSkip(entry)
+	}
+}
+
+// decodeObject returns the object of row, whose record it decodes into stored.
+func (r *DirtyReader) decodeObject(row *readAheadRow, stored *storedRecord) (dirty DirtyObject, err error) {
+	if row.isOversized {
+		row.Row, row.exists, err = r.shard.table.Load().Get(row.rowKey)
+	}
+	if dirty.Entry = row.entry; err != nil || !row.exists {
+		return dirty, err
+	}
+	if err := decodeValue(row.rowKey, row.Row, stored); err != nil {
+		return dirty, err
+	}
+	dirty.Record, dirty.NeedsUnit = &stored.Record, row.needsUnit
+	applyCoveringVersion(dirty.Record, row.covering)
+	if !row.Body.IsEmpty() && !dirty.Record.Content.Deleted && r.needsBody(dirty.Entry, dirty.Record) {
+		dirty.neededBody = row.Body
+	}
+	return dirty, nil
 }
 
 // LoadBodies completes a result of Read. It may run concurrently with any method. If a
@@ -115,48 +154,59 @@ func (r *DirtyReader) LoadBodies(ctx context.Context, objects []DirtyObject) {
 }
 
 func (r *DirtyReader) readAhead() error {
-	count := int(min(r.to-r.from, r.nextLength))
-	r.nextLength = readAheadLength
-	entries, rowKeys := make([]DirtyEntry, 0, count), make([][]byte, 0, count)
-	for len(entries) < count {
-		if len(entries) > 0 {
-			runtime.Gosched()
-		}
-		from := r.from + uint64(len(entries))
-		listed, err := r.shard.ListDirty(from, min(from+listStepLength, r.from+uint64(count)))
-		if err != nil {
-			return err
-		}
-		for _, entry := range listed {
-			entries, rowKeys = append(entries, entry), append(rowKeys, makeRecordKey(entry.Key))
-		}
+	entries, selected, err := r.listEntries()
+	if err != nil {
+		return err
 	}
-	rows, current := make([]readAheadRow, count), r.shard.getView()
+	rows, rowKeys, current := make([]readAheadRow, len(selected)), make([][]byte, len(selected)), r.shard.getView()
 	for index := range rows {
-		var err error
-		if rows[index].covering, err = current.findCoveringVersion(entries[index].Key); err != nil {
+		entry := &entries[selected[index]]
+		rowKeys[index] = makeRecordKey(entry.Key)
+		rows[index].entry, rows[index].rowKey = entry, rowKeys[index]
+		if rows[index].covering, err = current.findCoveringVersion(entry.Key); err != nil {
 			return err
 		}
 	}
-	err := r.shard.table.Load().GetMany(rowKeys, func(index int, row rowstore.Row) {
+	err = r.shard.table.Load().GetMany(rowKeys, func(index int, row rowstore.Row) {
 		if rows[index].isOversized = len(row.Value) > maxReadAheadValueSize; !rows[index].isOversized {
 			rows[index].Row, rows[index].exists = rowstore.Row{Value: bytes.Clone(row.Value), Body: row.Body}, true
 		}
 	})
 	if err == nil {
-		err = r.markUnits(entries, rows)
+		err = r.markUnits(rows)
 	}
 	if err == nil {
-		r.from, r.entries, r.rowKeys, r.rows = r.from+uint64(count), entries, rowKeys, rows
+		r.from, r.entries, r.rows, r.nextLength = r.from+uint64(len(entries)), entries, rows, readAheadLength
 	}
 	return err
 }
 
+// listEntries returns the entries of the next lookup, and the indexes of those that the filter selects.
+func (r *DirtyReader) listEntries() (entries []DirtyEntry, selected []int, _ error) {
+	entries = make([]DirtyEntry, 0, min(r.to-r.from, r.nextLength+listStepLength))
+	for from, end := r.from, min(r.to, r.from+maxListedLength); from < end && uint64(len(selected)) < r.nextLength; from += listStepLength {
+		if from > r.from {
+			runtime.Gosched()
+		}
+		listed, err := r.shard.ListDirty(from, min(from+listStepLength, end))
+		if err != nil {
+			return nil, nil, err
+		}
+		for index := range listed {
+			if r.Filter.SelectsEntry == nil || r.Filter.SelectsEntry(&listed[index]) {
+				selected = append(selected, len(entries)+index)
+			}
+		}
+		entries = append(entries, listed...)
+	}
+	return entries, selected, nil
+}
+
 // markUnits sets needsUnit of rows, which have been read.
-func (r *DirtyReader) markUnits(entries []DirtyEntry, rows []readAheadRow) (err error) {
+func (r *DirtyReader) markUnits(rows []readAheadRow) (err error) {
 	needsUnit := map[object.BucketID]bool{} // The ID includes the namespace.
 	for index := range rows {
-		key := entries[index].Key
+		key := rows[index].entry.Key
 		if _, isKnown := needsUnit[key.Bucket]; !isKnown {
 			if needsUnit[key.Bucket], err = r.shard.NeedsUnit(key); err != nil {
 				return err

@@ -9,6 +9,7 @@ import (
 // The first byte of a row key selects its kind. Integers are big-endian, so
 // rows sort numerically. This layout is part of the storage format. pack_keys.go has further kinds.
 const (
+	prefixEarlyResults     = 'C' // position / earlyPageLength -> one byte per position; see EarlyResults
 	prefixDateSlot         = 'T' // 16 bits of an object's hash -> dateSlot
 	prefixPurgeHistory     = 'P' // 64 or 16 bits of a prefix's hash -> purgeSlot
 	prefixState            = 'S' // -> state

@@ -114,6 +114,9 @@ func (tx *transaction) retainOverwritten(row *recordRow, merged *object.Record) 
 // mayBeUnshipped reports whether a dirty entry may stand for this cluster's change to row at version.
 func (tx *transaction) mayBeUnshipped(row *recordRow, version object.Version) (bool, error) {
 	state := &tx.state
+	if isAcknowledged, err := tx.isAcknowledgedEarly(row.DirtyPosition, version); err != nil || isAcknowledged {
+		return false, err
+	}
 	isQueued := row.DirtyPosition >= state.Dirty.Head
 	switch {
 	case state.DeferredCount == 0:

@@ -36,6 +36,9 @@ type Status struct {
 
 	RetainedCopyCount int64 // Of superseded changes.
 	Holds             []Hold
+
+	// ShippedCorrections says that every delete and edit that needs no body has been offered and answered.
+	ShippedCorrections bool
 }
 
 // GetEarlierSeconds returns EarlierDates by epoch, in Unix seconds.
@@ -66,6 +69,8 @@ func (s *Shard) GetStatus() (Status, error) {
 
 		RetainedCopyCount: s.CountRetainedCopies(),
 		Holds:             state.Holds,
+
+		ShippedCorrections: state.getCorrectedEnd() == state.Dirty.Tail,
 	}
 	for _, counters := range state.Counters {
 		status.BacklogObjects += counters.BacklogObjects

@@ -15,8 +15,11 @@ func TestFirstDeferredIsTheOldestChangeOfABatch(t *testing.T) {
 		end: 3, deferred: []shard.DeferredEntry{deferEntry(&newer, nil)},
 		entries: []*shard.DirtyEntry{&older}, merge: shard.Merge{Offers: make([]shard.Offer, 1)}, outcomes: []shard.Outcome{shard.OutcomeNeedContent},
 	}
-	command := &shard.Acknowledge{From: 1}
-	(&worker{shipments: newShipmentTable(), Leader: &maintenance.Leader{}}).addBatch(command, batch)
+	a := &acknowledger{worker: &worker{shipments: newShipmentTable(), Leader: &maintenance.Leader{}}, final: shard.Acknowledge{From: 1}}
+	if err := a.addFinalBatch(batch); err != nil {
+		t.Fatal(err)
+	}
+	command := &a.final
 	if len(command.Deferred) != 2 || command.FirstDeferred != older.OldestChange.Version {
 		t.Errorf("%d entries are deferred from version %v, expected 2 from %v", len(command.Deferred), command.FirstDeferred, older.OldestChange.Version)
 	}

@@ -1,0 +1,187 @@
+package replication
+
+import (
+	"context"
+	"time"
+
+	"github.com/bits-and-blooms/bitset"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/epochstore/epochstore/internal/base/wait"
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
+	"github.com/epochstore/epochstore/internal/scheduler"
+	"github.com/epochstore/epochstore/internal/shard"
+)
+
+const (
+	// roundInterval is the shortest time between two claims. Changes coalesce and
+	// batches grow with it, and it adds to the replication lag.
+	roundInterval = 100 * time.Millisecond
+	// urgentRoundInterval replaces roundInterval while requests wait for shipping.
+	urgentRoundInterval = 20 * time.Millisecond
+	// maxSteadyRoundLength is the number of entries above which a round follows an outage.
+	maxSteadyRoundLength = 2048
+	// copyBatchLength is the number of records that one round adds for a rebuilt peer.
+	copyBatchLength = 4096
+)
+
+// pass is one scan of a round's entries. Only a round that follows an outage has the first two, which select
+// corrections: changes without which the peer shows a wrong state, and not merely an incomplete one.
+type pass uint8
+
+const (
+	passRecords pass = iota // Corrections without an attached body, such as deletes and revocations.
+	passBodies              // The other corrections.
+	passFinal               // All that remains. Only this pass advances the head of the dirty list, and defers entries.
+)
+
+// round is one attempt to ship the claimed entries in [from, to). Its passes share one window, so none waits for the answers to another.
+type round struct {
+	from, to  uint64
+	window    *batchWindow
+	tasks     *errgroup.Group
+	loadSlots chan struct{}
+	batches   chan *offerBatch // In the order in which they were read.
+
+	// These belong to sendBatches.
+	taken        bitset.BitSet // By offset from from: the entries that an early pass has offered, in this round or with a result in an earlier one.
+	offeredCount uint64
+}
+
+func (r *round) isTaken(entry *shard.DirtyEntry) bool {
+	return r.taken.Test(uint(entry.Position - r.from))
+}
+
+func (w *worker) runOfferPipeline(ctx context.Context) {
+	for window := newBatchWindow(); w.waitForPeer(ctx) == nil; {
+		start := time.Now()
+		isCopying, err := w.runRound(ctx, window)
+		delay := roundInterval - time.Since(start)
+		switch {
+		case err != nil && ctx.Err() == nil:
+			w.LogFailure("ship offers", err)
+			delay, window = retryDelay, newBatchWindow()
+		case isCopying:
+			delay = 0
+		case w.options.IsShippingUrgent():
+			delay = urgentRoundInterval - time.Since(start)
+		}
+		if wait.Sleep(ctx, delay) != nil {
+			return
+		}
+	}
+}
+
+// runRound ships every claimed entry. Its last acknowledgement claims the
+// entries of the next round.
+func (w *worker) runRound(ctx context.Context, window *batchWindow) (isCopying bool, err error) {
+	copyCommand, err := w.Shard.PlanCopy(uint64(w.identity.ReceiverIncarnation), copyBatchLength)
+	if copyCommand != nil && err == nil && copyCommand.IsLast {
+		err = w.copyPurgeHistory(ctx)
+	}
+	if copyCommand != nil && err == nil {
+		isCopying, err = true, w.Commit(ctx, copyCommand)
+	}
+	head, claimed, tail := w.Shard.GetDirtyRange()
+	if err != nil || head == tail {
+		return isCopying, err
+	}
+	if head == claimed {
+		if err := w.Commit(ctx, &shard.Acknowledge{From: head, To: head}); err != nil {
+			return isCopying, err
+		}
+		head, claimed, _ = w.Shard.GetDirtyRange()
+	}
+
+	r := &round{from: head, to: claimed, window: window, loadSlots: make(chan struct{}, maxBatchesLoading), batches: make(chan *offerBatch, maxBatchesInFlight)}
+	r.tasks, ctx = errgroup.WithContext(ctx)
+	r.tasks.Go(func() error { return w.acknowledgeBatches(ctx, r) })
+	r.tasks.Go(func() error {
+		defer close(r.batches)
+		return w.sendBatches(ctx, r)
+	})
+	return isCopying, r.tasks.Wait()
+}
+
+// sendBatches runs the passes of r.
+func (w *worker) sendBatches(ctx context.Context, r *round) error {
+	early, err := w.Shard.ReadEarlyResults(r.from, r.to)
+	if err != nil {
+		return err
+	}
+	for position := range early.ListPositions() {
+		r.taken.Set(uint(position - r.from))
+	}
+	if w.hasEarlyPasses(r) {
+		if err := w.sendPass(ctx, r, passRecords, w.Shard.GetCorrectedEnd()); err != nil {
+			return err
+		}
+		if err := w.sendPass(ctx, r, passBodies, r.from); err != nil {
+			return err
+		}
+	}
+	return w.sendPass(ctx, r, passFinal, r.from)
+}
+
+// hasEarlyPasses reports whether r ships its corrections first. Nobody reads a peer that awaits a copy.
+func (w *worker) hasEarlyPasses(r *round) bool {
+	configuration := w.options.GetConfiguration()
+	followsOutage := r.to-r.from > maxSteadyRoundLength || configuration.GetPrimary() != w.cluster
+	return followsOutage && configuration.ClusterVersion >= release.VersionSettledKeys && !configuration.Clusters[w.cluster.GetPeer()].AwaitsCopy(w.ID)
+}
+
+// sendPass reads the entries from position from on, and sends those of current without waiting for earlier answers.
+func (w *worker) sendPass(ctx context.Context, r *round, current pass, from uint64) error {
+	var reader *shard.DirtyReader
+	var readEpoch object.Epoch
+	var batch *offerBatch
+	for ; from < r.to; from = batch.end {
+		if err := wait.AcquireSlot(ctx, r.window.slots); err != nil {
+			return err
+		}
+		if epoch := w.Shard.GetEpoch(); reader == nil || epoch != readEpoch { // What was read ahead may lack the ended epoch's last changes.
+			readEpoch, reader = epoch, w.Shard.NewDirtyReader(from, r.to, isBodyAttached)
+			reader.Filter = r.makeFilter(current, func(entry *shard.DirtyEntry) { batch.skipped = append(batch.skipped, entry) })
+		}
+		batch = &offerBatch{pass: current, readEpoch: readEpoch, answered: make(chan struct{})}
+		objects, err := reader.Read(batchLength, maxBatchBodySize)
+		if err != nil {
+			return err
+		}
+		for index := 0; current != passFinal && index < len(objects); index++ {
+			r.taken.Set(uint(objects[index].Entry.Position - r.from))
+		}
+		batch.end = reader.GetPosition()
+		r.batches <- batch
+		if err := w.startBatch(scheduler.WithClass(ctx, w.selectBatchClass(r, len(objects))), r, batch, reader, objects); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// makeFilter returns the filter of a pass. onTaken receives the entries that passFinal skips.
+func (r *round) makeFilter(current pass, onTaken func(*shard.DirtyEntry)) shard.DirtyFilter {
+	if current == passFinal {
+		return shard.DirtyFilter{SelectsEntry: func(entry *shard.DirtyEntry) bool { return !r.isTaken(entry) }, OnSkip: onTaken}
+	}
+	filter := shard.DirtyFilter{SelectsEntry: func(entry *shard.DirtyEntry) bool { return entry.IsCorrection() && !r.isTaken(entry) }}
+	if current == passRecords {
+		filter.SelectsRecord = func(entry *shard.DirtyEntry, record *object.Record) bool {
+			return record.Content.Deleted || record.Content.Size == 0 || !isBodyAttached(entry, record)
+		}
+	}
+	return filter
+}
+
+// selectBatchClass returns the class of the next objectCount offers of r. A backlog must not grow, so
+// only the offers that exceed the entries added since the start of r are a drain's.
+func (w *worker) selectBatchClass(r *round, objectCount int) scheduler.Class {
+	_, _, tail := w.Shard.GetDirtyRange()
+	r.offeredCount += uint64(objectCount)
+	if r.to-r.from <= maxSteadyRoundLength || r.offeredCount-uint64(objectCount) < tail-r.to {
+		return scheduler.ClassIngest
+	}
+	return scheduler.ClassDrain
+}

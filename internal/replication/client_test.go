@@ -28,6 +28,7 @@ func (h *harness) sendWrite(name string, write shard.Write, body []byte) shardrp
 	h.t.Helper()
 	configuration, sequence := h.configuration.Load(), h.requestCount.Add(1)
 	write.Key, write.Epoch, write.Time = cmp.Or(write.Key, makeKey(name)), configuration.Epoch, time.Now().UnixMilli()
+	write.ClusterVersion = cmp.Or(write.ClusterVersion, h.writeVersion)
 	write.Request = shard.RequestID{Sequence: sequence, OldestPending: sequence}
 	reply, err := h.clients[configuration.GetPrimary()].Write(h.t.Context(), shardrpc.Address{Cluster: configuration.GetPrimary()}, &write, body)
 	h.requireNoError(err)

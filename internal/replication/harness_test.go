@@ -49,6 +49,7 @@ type harness struct {
 	nodes         []*testNode
 	clients       map[topology.Site]*shardrpc.Router
 	requestCount  atomic.Uint64
+	writeVersion  release.ClusterVersion // The default of shard.Write.ClusterVersion.
 
 	// These apply to the requests that cluster a sends to b.
 	linkRate      *rate.Limiter

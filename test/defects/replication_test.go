@@ -12,6 +12,20 @@ func TestSimulationCatchesPullThatDoesNotWaitForItsMerge(t *testing.T) {
 	}.requireSeededFailure(t, "TestSeededPullsNeverRegress", "reads neither lag nor regress")
 }
 
+func TestSimulationCatchesRoundThatSkipsUnacknowledgedCorrections(t *testing.T) {
+	patch{
+		"internal/replication/acknowledger.go",
+		"a.addDeferred(deferEntry(entry, nil))",
+		"a.final.AddResult(entry, shard.EntryResult{Applied: object.AllRegisters})",
+	}.requireSeededFailure(t, "TestSeededDrainsSkipNoEntryBetweenPasses", "the clusters differ")
+}
+
+func TestShardTestsCatchEntryThatIsCountedTwice(t *testing.T) {
+	patch{
+		"internal/shard/acknowledge.go", "early.countResults() != a.EarlyCount", "false",
+	}.requireTestFailure(t, "./internal/shard", "TestEveryEntryIsCountedAndLoggedOnce", "but is counted as")
+}
+
 func TestReplicationTestsCatchDefects(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {

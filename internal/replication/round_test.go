@@ -1,0 +1,94 @@
+package replication
+
+import (
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
+	"github.com/epochstore/epochstore/internal/shard/shardrpc"
+	"github.com/epochstore/epochstore/internal/testutil/require"
+)
+
+const newKeyCount, correctedKeyCount = 1200, 150
+
+// startMixedDrain fails over with a backlog of new keys, then overwrites, then deletes and revocations.
+// It returns the versions of the overwrites, and of the changes that need no body.
+func (h *harness) startMixedDrain() (overwrites, removals map[string]object.Version) {
+	h.writeVersion = release.MaxClusterVersion
+	names := h.uploadObjects("old/", correctedKeyCount, thumbnailSize)
+	h.requireConvergence()
+	h.cutLink()
+	time.Sleep(2 * heartbeatTimeout)
+	h.uploadObjects("new/", newKeyCount, thumbnailSize)
+	overwrites, removals = map[string]object.Version{}, map[string]object.Version{}
+	for index, name := range names {
+		switch 3 * index / len(names) {
+		case 0:
+			overwrites[name] = h.uploadObject(name, thumbnailSize)
+		case 1:
+			removals[name] = h.deleteObject(name)
+		default:
+			removals[name] = h.revokeGrants(name)
+		}
+	}
+	h.linkRate.SetLimit(newKeyCount * thumbnailSize / 30) // The new keys take half a minute.
+	h.failOver()
+	h.network.Heal()
+	return overwrites, removals
+}
+
+func (h *harness) countShipped(versions map[string]object.Version) (count int) {
+	for name, version := range versions {
+		if h.hasVersion(clusterB, name, version) {
+			count++
+		}
+	}
+	return count
+}
+
+func TestCorrectionsDrainBeforeNewKeys(t *testing.T) {
+	runHarness(t, func(h *harness) {
+		overwrites, removals := h.startMixedDrain()
+		h.waitUntil("the status reports the corrections", func() bool { return require.Value(h.getWorker(clusterA).Shard.GetStatus()).ShippedCorrections })
+		if count := h.countShipped(removals); count < len(removals) || h.countShipped(overwrites) == len(overwrites) {
+			t.Errorf("b has %d of %d changes without a body and %d of %d overwrites, expected only the former to be complete", count, len(removals), h.countShipped(overwrites), len(overwrites))
+		}
+		h.waitUntil("the overwrites have shipped", func() bool { return h.countShipped(overwrites) == len(overwrites) })
+		if backlog := h.getBacklog(clusterA); backlog < newKeyCount*3/4 {
+			t.Errorf("the backlog is %d objects after the last correction, expected most of the %d new keys", backlog, newKeyCount)
+		}
+		time.Sleep(linkRoundTrip)
+		for name := range removals {
+			if reply := h.readObject(clusterB, name); reply.Pull != shardrpc.PullNone {
+				t.Fatalf("the read of %q has the pull result %d after its correction has drained", name, reply.Pull)
+			}
+		}
+		h.requireConvergence()
+	})
+}
+
+func TestNewLeadersRepeatNoAcknowledgedCorrection(t *testing.T) {
+	runHarness(t, func(h *harness) {
+		overwrites, _ := h.startMixedDrain()
+		h.waitUntil("the corrections are acknowledged", func() bool { return h.getBacklog(clusterA) <= newKeyCount })
+		h.replaceLeader(clusterA)
+		h.replaceLeader(clusterB)
+		receiver := h.getWorker(clusterB)
+		h.waitUntil("the filter has arrived", func() bool { p := receiver.puller.Load(); return p != nil && p.keys.hasFilter() })
+		pulledCount := 0
+		for name := range overwrites {
+			if h.readObject(clusterB, name).Pull != shardrpc.PullNone {
+				pulledCount++
+			}
+		}
+		if pulledCount > 2 { // The filter has false positives.
+			t.Errorf("%d of %d reads of drained corrections have pulled", pulledCount, len(overwrites))
+		}
+		h.linkRate.SetLimit(1 << 30)
+		h.requireConvergence()
+		if count := h.getWorker(clusterA).counters.offersSent.Load(); count > newKeyCount {
+			t.Errorf("the new leader has offered %d records, expected at most the %d new keys", count, newKeyCount)
+		}
+	})
+}

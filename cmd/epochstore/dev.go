@@ -11,7 +11,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"github.com/epochstore/epochstore/internal/admin/console"
@@ -19,6 +18,7 @@ import (
 	"github.com/epochstore/epochstore/internal/node"
 	"github.com/epochstore/epochstore/internal/tools/devcluster"
 	"github.com/epochstore/epochstore/internal/tools/faultinject"
+	"github.com/epochstore/epochstore/internal/storage/pagecache"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -200,7 +200,7 @@ func newDevNodeCommand(directory *string) *cobra.Command {
 			return runNode(command.Context(), node.Options{
 				Config:     file,
 				ID:         id,
-				FS:         &faultinject.Disk{FS: vfs.Default, Faults: faults.GetDiskFaults(id), Directory: file.GetDataDirectory(id)},
+				FS:         &faultinject.Disk{FS: pagecache.DefaultFS, Faults: faults.GetDiskFaults(id), Directory: file.GetDataDirectory(id)},
 				ListenPeer: network.Listen,
 				DialPeer:   network.Dial,
 				Now:        func() time.Time { return faults.GetTime(id.GetSite()) },

@@ -13,6 +13,7 @@ import (
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/network/pki"
 	"github.com/epochstore/epochstore/internal/network/transport"
+	"github.com/epochstore/epochstore/internal/storage/pagecache"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -76,7 +77,7 @@ func (o *Options) applyDefaults() {
 	o.Logger = cmp.Or(o.Logger, slog.Default())
 	o.SegmentSize = cmp.Or(o.SegmentSize, o.Config.SegmentSize)
 	o.MemoryBytes = cmp.Or(o.MemoryBytes, o.Config.IndexMemoryBytes)
-	o.FS = cmp.Or(o.FS, vfs.Default)
+	o.FS = cmp.Or(o.FS, pagecache.DefaultFS)
 	if o.GetFileID == nil {
 		o.GetFileID = getFileID
 	}

@@ -53,6 +53,8 @@ type Disk struct {
 	operations              operationTracker // All but the syncs of fragments; see measureSync.
 	readBytes, writtenBytes atomic.Uint64
 	readerCount             atomic.Int32
+	// hasBlockingWriteback is set if the file system cannot start a writeback without a full sync, as on ZFS.
+	hasBlockingWriteback atomic.Bool
 
 	mutex  sync.Mutex
 	health health

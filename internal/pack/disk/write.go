@@ -76,8 +76,12 @@ func (d *Disk) writePieces(ctx context.Context, file vfs.File, encoder blockEnco
 func (d *Disk) writeBack(ctx context.Context, file vfs.File, start, end int64) error {
 	fileEnd := (end + blockDataSize - 1) / blockDataSize * blockSize
 	if scheduler.GetClass(ctx) == scheduler.ClassUser {
+		if d.hasBlockingWriteback.Load() {
+			return nil
+		}
 		defer d.operations.endOperation(d.operations.beginOperation())
-		_, err := file.SyncTo(fileEnd)
+		isFullSync, err := file.SyncTo(fileEnd)
+		d.hasBlockingWriteback.Store(isFullSync)
 		return d.observeError(err)
 	}
 	credit, err := d.resource.Acquire(ctx, end-start)

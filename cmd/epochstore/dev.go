@@ -16,9 +16,9 @@ import (
 	"github.com/epochstore/epochstore/internal/admin/console"
 	"github.com/epochstore/epochstore/internal/config"
 	"github.com/epochstore/epochstore/internal/node"
+	"github.com/epochstore/epochstore/internal/storage/pagecache"
 	"github.com/epochstore/epochstore/internal/tools/devcluster"
 	"github.com/epochstore/epochstore/internal/tools/faultinject"
-	"github.com/epochstore/epochstore/internal/storage/pagecache"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 

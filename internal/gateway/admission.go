@@ -61,6 +61,7 @@ type admission struct {
 	completedCount     atomic.Uint64
 	waitingUploadCount atomic.Int64
 	refusalCount       atomic.Uint64
+	streamCount        atomic.Int64 // Of open rangeReaders.
 
 	overload overloadDetector
 	listings listingQueue

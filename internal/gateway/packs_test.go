@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"bytes"
 	"fmt"
+	"io"
 	"log/slog"
 	"sync"
 	"testing"
@@ -95,5 +97,30 @@ func TestPhotosOfHotKeyBypassLog(t *testing.T) {
 		}
 		latest, _ := bodies.Load(require.Value(h.HeadObject(h.ctx, h.bucket, "hot")).Content.Version)
 		h.requireRange("hot", latest.([]byte), 0, len(latest.([]byte)))
+	})
+}
+
+func TestRangeOfPackedInlineBodyReadsOnlyItsBytes(t *testing.T) {
+	runHarness(t, func(h *harness) {
+		h.packTargets[topology.FindShard(h.bucket.makeKey("photo"), h.shardCount)].markLogCongested()
+		data := makeData(object.ChunkSize)
+		require.Value(h.putData("photo", data, Condition{}))
+		for _, selected := range [][2]int64{{0, 0}, {0, 1}, {500_001, 4096}, {7, 200_000}, {object.ChunkSize - 1, 1}, {0, object.ChunkSize}} {
+			offset, length, previousBytes := selected[0], selected[1], h.packs.GetStatistics().ReadBytes
+			stored := require.Value(h.GetRange(h.ctx, h.bucket, "photo", object.CurrentVersionID, func(*object.Record) (int64, int64) { return offset, length }))
+			if length < object.ChunkSize {
+				if _, err := stored.OpenRange(h.ctx, 0, object.ChunkSize); err == nil {
+					t.Errorf("the whole body was opened after %v was selected", selected)
+				}
+			}
+			reader := require.Value(stored.OpenRange(h.ctx, offset, length))
+			if !bytes.Equal(require.Value(io.ReadAll(reader)), data[offset:][:length]) {
+				t.Errorf("range %v has the wrong bytes", selected)
+			}
+			require.NoError(t, reader.Close())
+			if readBytes := h.packs.GetStatistics().ReadBytes - previousBytes; readBytes != uint64(length) {
+				t.Errorf("range %v read %d bytes of the pack, expected %d", selected, readBytes, length)
+			}
+		}
 	})
 }

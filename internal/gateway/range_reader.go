@@ -13,8 +13,9 @@ import (
 const (
 	// streamBufferSize is the memory that a stream owns. It is small, so that many slow clients fit.
 	streamBufferSize = 64 << 10
-	// maxReadAheadChunks is the number of chunks that one stream overlaps.
-	maxReadAheadChunks = 6
+	// maxReadAheadChunks is the number of chunks that one stream overlaps. It spans two packs
+	// of an upload, because one connection between nodes is slower than a fast client.
+	maxReadAheadChunks = 2 * maxUploadPackSize / object.ChunkSize
 )
 
 // StallTolerantReader is a result of OpenRange whose consumer may block for minutes without slowing other downloads.
@@ -66,6 +67,7 @@ func (g *Gateway) openRangeReader(ctx context.Context, address shardrpc.Address,
 		return nil, err
 	}
 	r := &rangeReader{gateway: g, address: address, anchor: parts[0].Blob, rangePosition: rangePosition{parts, offset, length}, window: 2}
+	g.admission.streamCount.Add(1)
 	r.stopRenewal = g.router.StartBlobRenewal(address, r.anchor)
 	r.ctx, r.cancel = context.WithCancel(ctx)
 	if err := r.fillBuffer(); err != nil {
@@ -165,6 +167,7 @@ func (r *rangeReader) Close() error {
 	r.cancel()
 	r.stopRenewal()
 	r.discardFetches()
+	r.gateway.admission.streamCount.Add(-1)
 	r.gateway.admission.streams.Release(streamBufferSize)
 	*r = rangeReader{err: io.ErrClosedPipe}
 	return nil
@@ -189,7 +192,7 @@ func (r *rangeReader) fillBuffer() error {
 	case <-r.fetches[len(r.fetches)-1].done: // The client is the slower side.
 		r.window = max(r.window-1, 2)
 	default:
-		r.window = min(r.window+1, maxReadAheadChunks)
+		r.window = min(2*r.window, maxReadAheadChunks)
 	}
 	<-next.done
 	r.unread, r.err = next.data, next.err
@@ -198,7 +201,8 @@ func (r *rangeReader) fillBuffer() error {
 
 func (r *rangeReader) startFetches() {
 	admission := r.gateway.admission
-	for r.remaining > 0 && len(r.fetches) < r.window {
+	fairShare := max(2, readAheadBudget/object.ChunkSize/int(admission.streamCount.Load()))
+	for r.remaining > 0 && len(r.fetches) < min(r.window, fairShare) {
 		for r.offset >= r.parts[0].Size {
 			r.offset, r.parts = r.offset-r.parts[0].Size, r.parts[1:]
 		}

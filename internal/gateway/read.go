@@ -19,17 +19,32 @@ import (
 type Object struct {
 	Record object.Record
 
-	gateway *Gateway
-	address shardrpc.Address
-	inline  []byte
-	buffer  *buffer // Holds inline unless payload does.
-	payload []byte  // The leader's reply.
+	gateway      *Gateway
+	address      shardrpc.Address
+	inline       []byte // The body from inlineOffset on, as far as it was selected.
+	inlineOffset int64
+	buffer       *buffer // Holds inline unless payload does.
+	payload      []byte  // The leader's reply.
 }
 
-// GetSmallBody returns the whole body if it is small enough to be held outside
-// the memory budget. Any other body is read with OpenRange.
-func (o *Object) GetSmallBody() (body []byte, isSmall bool) {
-	return o.inline, o.Record.Content.IsInline() && len(o.inline) <= object.MaxSmallBodySize
+// RangeSelector returns the range of a record's body beyond which the caller will not read. It may be called repeatedly.
+type RangeSelector func(*object.Record) (offset, length int64)
+
+// SelectWholeBody is a RangeSelector.
+func SelectWholeBody(record *object.Record) (offset, length int64) { return 0, record.Content.Size }
+
+// GetSmallRange returns a range of the body if o holds it and is small enough to be
+// outside the memory budget. Any other range is read with OpenRange.
+func (o *Object) GetSmallRange(offset, length int64) (data []byte, isSmall bool) {
+	data, found := o.findInlineRange(offset, length)
+	return data, found && len(o.inline) <= object.MaxSmallBodySize
+}
+
+func (o *Object) findInlineRange(offset, length int64) (data []byte, found bool) {
+	if offset -= o.inlineOffset; offset < 0 || offset+length > int64(len(o.inline)) {
+		return nil, length == 0
+	}
+	return o.inline[offset:][:length], true
 }
 
 // OpenRange returns a reader of length bytes from offset, which must lie
@@ -43,15 +58,20 @@ func (o *Object) OpenRange(ctx context.Context, offset, length int64) (io.ReadCl
 	case length == 0:
 		return io.NopCloser(bytes.NewReader(nil)), nil
 	case content.IsInline():
+		data, found := o.findInlineRange(offset, length)
+		if !found {
+			return nil, fmt.Errorf("range of %d bytes at offset %d exceeds the result of the RangeSelector", length, offset)
+		}
 		// The body is in memory already, so waiting for the budget would bound nothing.
-		if !o.gateway.admission.downloads.TryAcquire(content.Size) {
+		size := int64(len(o.inline))
+		if !o.gateway.admission.downloads.TryAcquire(size) {
 			o.gateway.admission.recycleBuffer(o.buffer)
 			o.inline, o.buffer = nil, nil
 			return nil, o.gateway.admission.refuseRequest()
 		}
 		reader := &inlineReader{
-			Reader:    bytes.NewReader(o.inline[offset : offset+length]),
-			admission: o.gateway.admission, buffer: o.buffer, payload: o.payload, size: content.Size,
+			Reader:    bytes.NewReader(data),
+			admission: o.gateway.admission, buffer: o.buffer, payload: o.payload, size: size,
 		}
 		o.inline, o.buffer, o.payload = nil, nil, nil
 		return reader, nil
@@ -85,7 +105,7 @@ func (g *Gateway) HeadObject(ctx context.Context, bucket Bucket, name string) (o
 
 // HeadVersion is HeadObject for one version.
 func (g *Gateway) HeadVersion(ctx context.Context, bucket Bucket, name string, id object.VersionID) (object.Record, error) {
-	found, err := g.readObject(ctx, bucket, name, id, 0)
+	found, _, err := g.locateObject(ctx, bucket, name, id, 0)
 	return found.Record, err
 }
 
@@ -99,6 +119,11 @@ func (g *Gateway) GetObject(ctx context.Context, bucket Bucket, name string) (*O
 
 // GetVersion is GetObject for one version.
 func (g *Gateway) GetVersion(ctx context.Context, bucket Bucket, name string, id object.VersionID) (*Object, error) {
+	return g.GetRange(ctx, bucket, name, id, SelectWholeBody)
+}
+
+// GetRange is GetVersion for a caller that reads at most the result of selectRange. It may fetch only that.
+func (g *Gateway) GetRange(ctx context.Context, bucket Bucket, name string, id object.VersionID, selectRange RangeSelector) (*Object, error) {
 	fetches, reservedSize := g.admission.inlineFetches, int64(0)
 	key := bucket.makeKey(name)
 	hasLocalReplica := g.server.HasLocalReplica(topology.FindShard(key, g.shardCount))
@@ -106,7 +131,7 @@ func (g *Gateway) GetVersion(ctx context.Context, bucket Bucket, name string, id
 		reservedSize = object.ChunkSize
 	}
 	for isRepeated := false; ; isRepeated = true {
-		found, err := g.readObject(ctx, bucket, name, id, max(reservedSize, object.MaxSmallBodySize))
+		found, err := g.readObject(ctx, bucket, name, id, max(reservedSize, object.MaxSmallBodySize), selectRange)
 		if reservedSize > 0 {
 			fetches.Release(reservedSize)
 		}
@@ -114,8 +139,8 @@ func (g *Gateway) GetVersion(ctx context.Context, bucket Bucket, name string, id
 			return nil, err
 		}
 		content := &found.Record.Content
-		if !content.IsInline() || content.Size == int64(len(found.inline)) {
-			return &found, nil
+		if _, hasRange := found.findInlineRange(selectRange(&found.Record)); hasRange || !content.IsInline() {
+			return found, nil
 		}
 		if reservedSize = content.Size; isRepeated { // The object has been replaced by a larger one.
 			reservedSize = object.ChunkSize
@@ -125,7 +150,7 @@ func (g *Gateway) GetVersion(ctx context.Context, bucket Bucket, name string, id
 		}
 		if hasLocalReplica && found.readLocalBody(key.MakeVersionKey(found.Record.GetVersionID())) {
 			fetches.Release(reservedSize)
-			return &found, nil
+			return found, nil
 		}
 	}
 }
@@ -142,14 +167,22 @@ func (o *Object) readLocalBody(key object.Key) (found bool) {
 	return found
 }
 
-// readObject returns the record, with its inline body if that has at most maxBodySize bytes. Unless
-// maxBodySize is zero, it reads a packed body of any size, straight from the nodes of its fragments.
-func (g *Gateway) readObject(ctx context.Context, bucket Bucket, name string, id object.VersionID, maxBodySize int64) (found Object, err error) {
+// readObject returns the record, with its inline body if that has at most maxBodySize bytes.
+// It reads the selected range of a packed body of any size, straight from the nodes of its fragments.
+func (g *Gateway) readObject(ctx context.Context, bucket Bucket, name string, id object.VersionID, maxBodySize int64, selectRange RangeSelector) (found *Object, err error) {
+	found = new(Object)
 	var packed *pack.Address
 	for {
 		failed, readError := packed, err
-		if found, packed, err = g.locateObject(ctx, bucket, name, id, maxBodySize); packed == nil {
+		if *found, packed, err = g.locateObject(ctx, bucket, name, id, maxBodySize); packed == nil {
 			return found, err
+		}
+		offset, length := selectRange(&found.Record)
+		if length == 0 {
+			return found, nil
+		}
+		if packed.Length > object.MaxSmallBodySize { // A smaller body costs one disk read either way, and is verified as a whole.
+			found.inlineOffset, packed.Offset, packed.Length = offset, uint32(offset), uint32(length)
 		}
 		if packed.IsSameAs(failed) {
 			key := bucket.makeVersionKey(name, found.Record.GetVersionID())

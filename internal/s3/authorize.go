@@ -166,9 +166,9 @@ func (r *request) readRecord(needed access) (*object.Record, error) {
 }
 
 // readObject returns an object with its body if the user may read it.
-func (r *request) readObject(bucket gateway.Bucket, key string, id object.VersionID) (*gateway.Object, error) {
+func (r *request) readObject(bucket gateway.Bucket, key string, id object.VersionID, selectRange gateway.RangeSelector) (*gateway.Object, error) {
 	needed := access{action: policy.GetObject, key: key, versionID: id}
-	stored, err := r.server.gateway.GetVersion(r.server.ctx, bucket, key, id)
+	stored, err := r.server.gateway.GetRange(r.server.ctx, bucket, key, id, selectRange)
 	if err != nil {
 		return nil, r.hideMissingKey(bucket, needed, err)
 	}

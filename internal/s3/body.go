@@ -41,6 +41,9 @@ type bodyReader struct {
 }
 
 func (b *bodyReader) reset() {
+	if b.reusableMD5 != nil {
+		b.reusableMD5.Reset() // This ends its pipeline.
+	}
 	b.payload.Release()
 	*b = bodyReader{payload: b.payload, reusableMD5: b.reusableMD5}
 }
@@ -48,6 +51,9 @@ func (b *bodyReader) reset() {
 // openBody prepares r.body to read the HTTP body of the request.
 func (r *request) openBody() error {
 	b := &r.body
+	if b.reusableMD5 == nil { // Only r.body is always reset, which a pipelinedHash needs.
+		b.reusableMD5 = &pipelinedHash{Hash: md5.New()}
+	}
 	length := int64(r.http.Request.Header.ContentLength())
 	if length < gateway.UnknownSize { // Neither Content-Length nor Transfer-Encoding.
 		length = 0

@@ -25,17 +25,17 @@ type selection struct {
 
 func getObject(r *request) error {
 	configuration := r.server.control.GetConfiguration()
-	stored, err := r.readObject(r.bucket, r.key, r.versionID)
+	stored, err := r.readObject(r.bucket, r.key, r.versionID, r.selectNeededRange)
 	if err != nil {
 		return err
 	}
 	selected, err := r.selectContent(&stored.Record, configuration)
-	switch body, isSmall := stored.GetSmallBody(); {
+	switch body, isSmall := stored.GetSmallRange(selected.offset, selected.length); {
 	case err != nil:
 		return err
 	case !selected.isModified || selected.length == 0:
 	case isSmall:
-		r.http.Response.SetBodyRaw(body[selected.offset:][:selected.length])
+		r.http.Response.SetBodyRaw(body)
 	default:
 		reader, err := stored.OpenRange(r.server.ctx, selected.offset, selected.length)
 		if err != nil {
@@ -45,6 +45,24 @@ func getObject(r *request) error {
 	}
 	r.addObjectHeaders(&stored.Record, &selected)
 	return nil
+}
+
+// selectNeededRange is a gateway.RangeSelector whose result contains that of selectContent. It has no
+// effect on the response, and leaves dates to selectContent, which may have to ask the primary about them.
+func (r *request) selectNeededRange(record *object.Record) (offset, length int64) {
+	content := &record.Content
+	if r.Headers.Get("if-none-match") != "" {
+		conditions := parseReadConditions(r.Headers, "if-")
+		if isModified, _ := conditions.evaluateRecord(record, content.GetETag()); !isModified {
+			return 0, 0
+		}
+	}
+	validator, hasValidator := r.Headers.Lookup("if-range")
+	if hasValidator && unquoteETag(validator) != content.GetETag() || r.Headers.Has("if-unmodified-since") {
+		return 0, content.Size
+	}
+	selected, _, _ := parseRange(r.Headers.Get("range"), content.Size) // Empty after an error, which selectContent reports.
+	return selected.offset, selected.length
 }
 
 func headObject(r *request) error {

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
 )
 
 //go:generate go tool msgp -file catalog.go -o codec_gen.go -io=false -tests=false -unexported
@@ -66,14 +67,17 @@ func (s *Store) loadCatalog() error {
 	s.hashSeed, s.lastGeneration = stored.HashSeed, generation(stored.LastGeneration)
 	s.flushCount = max(s.flushCount, stored.FlushCount)
 	maps.Copy(s.metadata, stored.Metadata)
+	var group errgroup.Group // The filters of a large store are most of what a start reads.
 	for _, info := range stored.Trees {
-		filter, err := s.loadKeyFilter(generation(info.Generation), info.Filter)
-		if err != nil {
+		tree := newTree(s, generation(info.Generation), nil)
+		s.trees[TreeID(info.ID)] = tree
+		group.Go(func() error {
+			filter, err := s.loadKeyFilter(tree.generation, info.Filter)
+			tree.filter.Store(filter)
 			return err
-		}
-		s.trees[TreeID(info.ID)] = newTree(s, generation(info.Generation), filter)
+		})
 	}
-	return nil
+	return group.Wait()
 }
 
 func (s *Store) checkEmpty() error {

@@ -141,16 +141,29 @@ func (f *flush) releaseViews() {
 // ingestSSTable adds the sstable that write builds to Pebble. The caller holds flushLock.
 func (s *Store) ingestSSTable(write func(*sstable.Writer) error) error {
 	path := s.options.FS.PathJoin(s.options.Directory, flushFileName)
-	// Create replaces the name, so it leaves intact a file that Pebble linked before a crash.
-	file, err := s.getWaitingFS().Create(path, vfs.WriteCategoryUnspecified)
+	writer, err := s.createSSTable(path, s.writerOptions, s.pauseFlush)
 	if err != nil {
 		return err
 	}
-	file = vfs.NewSyncingFile(newPausingFile(file, s.pauseFlush), vfs.SyncingFileOptions{BytesPerSync: writebackBytes})
-	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.writerOptions)
 	if err := errors.Join(write(writer), writer.Close()); err != nil {
 		return err
 	}
+	return s.ingestFile(path)
+}
+
+// createSSTable returns a writer that calls pause after each write to the file at path.
+func (s *Store) createSSTable(path string, options sstable.WriterOptions, pause func()) (*sstable.Writer, error) {
+	// Create replaces the name, so it leaves intact a file that Pebble linked before a crash.
+	file, err := s.getWaitingFS().Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	file = vfs.NewSyncingFile(newPausingFile(file, pause), vfs.SyncingFileOptions{BytesPerSync: writebackBytes})
+	return sstable.NewWriter(objstorageprovider.NewFileWritable(file), options), nil
+}
+
+// ingestFile adds the sstable at path to Pebble. The caller holds flushLock.
+func (s *Store) ingestFile(path string) error {
 	if err := s.database.Ingest(context.Background(), []string{path}); err != nil {
 		return err
 	}

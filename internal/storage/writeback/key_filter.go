@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync/atomic"
 
@@ -16,15 +17,12 @@ import (
 const (
 	// filterKeysPerWord is the load at which about 3% of absent keys pass.
 	filterKeysPerWord = 8
-	// A filter is built with room for filterGrowthFactor times its keys.
-	filterGrowthFactor = 3
-	// Up to smallFilterWordCount, which is 1 MiB, it grows faster, because each build scans the tree.
-	smallFilterGrowthFactor = 16
-	smallFilterWordCount    = 128 << 10
-	minFilterWordCount      = 512
-	// maxFilterWordCount is 32 MiB, for 33 million keys in one tree. More keys only raise the share that passes.
-	maxFilterWordCount  = 4 << 20
-	filterPageWordCount = 4096
+	// A filter is built with room for half as many keys again. Each build scans the tree, so a smaller one grows faster:
+	// by smallFilterGrowthFactor up to 1 MiB, and by mediumFilterGrowthFactor up to 8 MiB.
+	smallFilterGrowthFactor, smallFilterWordCount   = 16, 128 << 10
+	mediumFilterGrowthFactor, mediumFilterWordCount = 3, 1 << 20
+	minFilterWordCount                              = 512
+	filterPageWordCount                             = 4096
 	// filterScanStepLength is the number of keys that a build reads between two pauses.
 	filterScanStepLength = 2048
 )
@@ -46,9 +44,17 @@ type keyFilter struct {
 }
 
 func newKeyFilter(keyCount int64) *keyFilter {
-	smallWordCount := min(keyCount*smallFilterGrowthFactor/filterKeysPerWord, smallFilterWordCount)
-	wordCount := min(keyCount*filterGrowthFactor/filterKeysPerWord, maxFilterWordCount)
-	return &keyFilter{words: make([]uint64, max(wordCount, smallWordCount, minFilterWordCount))}
+	fullWordCount := keyCount / filterKeysPerWord
+	smallWordCount := min(fullWordCount*smallFilterGrowthFactor, smallFilterWordCount)
+	mediumWordCount := min(fullWordCount*mediumFilterGrowthFactor, mediumFilterWordCount)
+	return &keyFilter{words: make([]uint64, max(fullWordCount*3/2, mediumWordCount, smallWordCount, minFilterWordCount))}
+}
+
+// newSaturatedKeyFilter returns a filter that passes every key, and whose rebuild for keyCount keys is due.
+func newSaturatedKeyFilter(keyCount int64) *keyFilter {
+	f := &keyFilter{words: []uint64{math.MaxUint64}}
+	f.keyCount.Store(max(keyCount, filterKeysPerWord+1))
+	return f
 }
 
 // locateFilterBits returns the bits of hash in a Bloom filter of wordCount words.
@@ -77,10 +83,9 @@ func (f *keyFilter) addHash(hash uint64) bool {
 	return true
 }
 
-// isRebuildDue reports whether the filter is full, and a new one would be larger or emptier.
+// isRebuildDue reports whether the filter is full.
 func (f *keyFilter) isRebuildDue() bool {
-	keyCount := f.keyCount.Load()
-	return keyCount > int64(len(f.words))*filterKeysPerWord && (len(f.words) < maxFilterWordCount || f.deletionCount > keyCount/2)
+	return f.keyCount.Load() > int64(len(f.words))*filterKeysPerWord
 }
 
 // save writes delta, or a new image once the deltas would outgrow it.
@@ -163,10 +168,11 @@ func (s *Store) runFilterBuilder() {
 func (t *Tree) rebuildFilterIfDue() error {
 	s := t.store
 	s.flushLock <- struct{}{}
-	if current := t.filter.Load(); current.isRebuildDue() {
-		t.nextFilter = newKeyFilter(current.keyCount.Load() - current.deletionCount)
+	var next *keyFilter
+	if current := t.filter.Load(); current.isRebuildDue() && t.nextFilter == nil { // Otherwise a Loader is building one.
+		next = newKeyFilter(current.keyCount.Load() - current.deletionCount)
+		t.nextFilter = next
 	}
-	next := t.nextFilter
 	<-s.flushLock
 	if next == nil {
 		return nil

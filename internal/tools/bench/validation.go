@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/epochstore/epochstore/internal/tools/history"
 )
@@ -33,7 +34,10 @@ func (v *Validation) GetError() error {
 	if v.Check.FinalKeyCount == 0 {
 		return errors.New("no key was checked")
 	}
-	return v.Check.GetError()
+	if err := v.Check.GetError(); err != nil || v.ViolationCount == 0 {
+		return err
+	}
+	return fmt.Errorf("the clusters have %d differences", v.ViolationCount)
 }
 
 // checkHistory has the generators read every key on both clusters and check their histories.

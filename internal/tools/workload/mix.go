@@ -7,11 +7,14 @@ import (
 	"github.com/epochstore/epochstore/internal/tools/history"
 )
 
+// NewUploadPercent is the percentage of writes that upload a new key.
+const NewUploadPercent = 42
+
 // The cumulative percentages of writes: 50 uploads, 15 deletes, 20 tag or header
 // edits and 15 ACL changes. The share of new keys makes the distinct objects of a
 // backlog at least half of its changes.
 const (
-	newUploadLimit  = 42
+	newUploadLimit  = NewUploadPercent
 	hotUploadLimit  = 50
 	hotDeleteLimit  = 64
 	coldDeleteLimit = 65

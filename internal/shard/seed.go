@@ -1,0 +1,77 @@
+package shard
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+
+	"github.com/epochstore/epochstore/internal/base/codec"
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+//msgp:ignore Seed
+
+// SeedEpoch is the epoch of the records of a Seed.
+const SeedEpoch object.Epoch = 1
+
+// Seed gives a stopped replica of an empty shard the state that it would have after many uploads of empty
+// objects to one bucket had shipped. Benchmarks apply the same Seed to every replica of both clusters. It implements rowstore.Seed.
+type Seed struct {
+	Cluster topology.Site
+	Bucket  object.BucketID
+	// RecordCount is the exact number of records in Runs. Their sequence numbers are at most LastSequence.
+	RecordCount  int64
+	LastSequence uint64
+	// Runs each yield records by name, in ascending order.
+	Runs []iter.Seq2[string, *object.Record]
+}
+
+// EstimateRowCount implements rowstore.Seed.
+func (s *Seed) EstimateRowCount() int64 { return s.RecordCount }
+
+// WriteRuns implements rowstore.Seed.
+func (s *Seed) WriteRuns(addRow func(key, value []byte) error, endRun func() error) error {
+	var rowKey, value []byte
+	var stored storedRecord
+	for _, run := range s.Runs {
+		for name, record := range run {
+			stored.Record = *record
+			rowKey, value = appendObjectKey(rowKey[:0], prefixRecord, object.Key{Bucket: s.Bucket, Name: name}), codec.Append(value[:0], &stored)
+			if err := addRow(rowKey, value); err != nil {
+				return err
+			}
+		}
+		if err := endRun(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// EditRows implements rowstore.Seed. It reserves the sequence numbers, and counts the records in the usage of their bucket.
+func (s *Seed) EditRows(values map[string][]byte) error {
+	stored := newState()
+	if encoded, found := values[string(stateKey)]; found {
+		if _, err := stored.UnmarshalMsg(encoded); err != nil {
+			return fmt.Errorf("decode the shard's state: %w", err)
+		}
+	}
+	for rowKey := range values {
+		if rowKey[0] == prefixRecord {
+			return errors.New("the shard has records, expected an empty one")
+		}
+	}
+	if unused := (object.Version{Epoch: SeedEpoch}); stored.Version.After(unused) {
+		return fmt.Errorf("the shard is at version %v, expected at most %v", stored.Version, unused)
+	}
+	if stored.observeEpochAndRevision(SeedEpoch, 0); s.Cluster == topology.GetOwner(SeedEpoch) {
+		stored.Version.Sequence = s.LastSequence
+	}
+	stored.UsageCountedBelow = objectRowsEnd
+	values[string(stateKey)] = codec.Encode(&stored)
+	if s.RecordCount > 0 {
+		values[string(appendPositionKey(nil, prefixBucketUsage, uint64(s.Bucket)))] = codec.Encode(&BucketUsage{Objects: s.RecordCount})
+	}
+	return nil
+}

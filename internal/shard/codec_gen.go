@@ -7369,6 +7369,50 @@ func (z *Status) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z SummarizeVersions) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendInt(o, z.RowLimit)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SummarizeVersions) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.RowLimit, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RowLimit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z SummarizeVersions) Msgsize() (s int) {
+	s = 1 + msgp.IntSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *SweepPrefixes) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
@@ -10862,8 +10906,8 @@ func (z *sessionResult) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 27
-	o = append(o, 0xdc, 0x0, 0x1b)
+	// array header, size 28
+	o = append(o, 0xdc, 0x0, 0x1c)
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Version")
@@ -10959,6 +11003,7 @@ func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.EarlyEnd)
 	o = msgp.AppendUint64(o, z.CorrectedEnd)
+	o = msgp.AppendBytes(o, z.VersionsSummarizedBelow)
 	return
 }
 
@@ -11404,6 +11449,30 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0013 uint32
+		zb0013, bts, err = msgp.ReadBytesHeader(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "VersionsSummarizedBelow")
+			return
+		}
+		if zb0013 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if z.VersionsSummarizedBelow == nil || uint32(cap(z.VersionsSummarizedBelow)) < zb0013 {
+			z.VersionsSummarizedBelow = make([]byte, zb0013)
+		} else {
+			z.VersionsSummarizedBelow = z.VersionsSummarizedBelow[:zb0013]
+		}
+		if uint32(len(bts)) < zb0013 {
+			err = msgp.ErrShortBytes
+			return
+		}
+		copy(z.VersionsSummarizedBelow, bts[:zb0013])
+		bts = bts[zb0013:]
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -11430,7 +11499,7 @@ func (z *state) Msgsize() (s int) {
 	for za0003 := range z.Holds {
 		s += z.Holds[za0003].Msgsize()
 	}
-	s += msgp.Int64Size + msgp.Int64Size + 1 + msgp.Int64Size + z.RecentPurges.LowestVersion.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
+	s += msgp.Int64Size + msgp.Int64Size + 1 + msgp.Int64Size + z.RecentPurges.LowestVersion.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.VersionsSummarizedBelow)
 	return
 }
 

@@ -70,7 +70,8 @@ const (
 
 	kindReleaseHeld commandKind = 37
 
-	kindAcknowledgeEarly commandKind = 50
+	kindAcknowledgeEarly  commandKind = 50
+	kindSummarizeVersions commandKind = 57
 )
 
 func (*Write) getKind() commandKind                 { return kindWrite }
@@ -108,6 +109,7 @@ func (*DeleteRetained) getKind() commandKind        { return kindDeleteRetained 
 func (*MergePurgeHistory) getKind() commandKind     { return kindMergePurgeHistory }
 func (*AdoptUpload) getKind() commandKind           { return kindAdoptUpload }
 func (*EraseDrainedKeys) getKind() commandKind      { return kindEraseDrainedKeys }
+func (*SummarizeVersions) getKind() commandKind     { return kindSummarizeVersions }
 func (*ScanBoundEdits) getKind() commandKind        { return kindScanBoundEdits }
 func (*ReleaseHeld) getKind() commandKind           { return kindReleaseHeld }
 
@@ -147,6 +149,7 @@ var commandConstructors = [...]func() Command{
 	kindMergePurgeHistory:     func() Command { return new(MergePurgeHistory) },
 	kindAdoptUpload:           func() Command { return new(AdoptUpload) },
 	kindEraseDrainedKeys:      func() Command { return new(EraseDrainedKeys) },
+	kindSummarizeVersions:     func() Command { return new(SummarizeVersions) },
 	kindScanBoundEdits:        func() Command { return new(ScanBoundEdits) },
 	kindReleaseHeld:           func() Command { return new(ReleaseHeld) },
 }

@@ -170,8 +170,14 @@ func (tx *transaction) findLastDatedVersion(key object.Key, current *object.Reco
 	if now >= object.GetNextSecond(tx.state.Dates.RemovedVersion) && !current.Content.Deleted && !considersAll {
 		return last, nil
 	}
-	first, end := key.MakeVersionKey(object.VersionID{Version: object.HighestVersion}), key.MakeVersionKey(object.CurrentVersionID)
-	err := scanValues(tx.batch, makeRecordKey(first), makeRecordKey(end), selectIfLater)
+	var summary versionSummary
+	isKnown, err := tx.getView().loadSummary(key, &summary)
+	isHeadFirst := summary.highest == summary.head && current.IsVisible() && !considersAll // The scan would end at its first row.
+	if err != nil || isKnown && (summary.rowCount == 0 || isHeadFirst) {
+		return last, err
+	}
+	first, end := key.MakeVersionKey(highestPosition), key.MakeVersionKey(object.CurrentVersionID)
+	err = scanValues(tx.batch, makeRecordKey(first), makeRecordKey(end), selectIfLater)
 	return last, err
 }
 

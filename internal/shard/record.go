@@ -113,6 +113,9 @@ func (tx *transaction) replaceRecord(row *recordRow, record *object.Record, body
 	tx.buffers.replacement = storedRecord{Record: *record, DirtyPosition: row.DirtyPosition, IsRetained: row.IsRetained, Replaced: replaced}
 	tx.setRow(row.rowKey, &tx.buffers.replacement, row.body)
 	tx.setUsage(row, measureRecord(record))
+	if err := tx.updateSummary(row, record); err != nil {
+		return err
+	}
 	if row.key.GetNamespace() == object.NamespaceKeyEdits || record.Content.Flags&object.ContentIsImplicitMarker != 0 {
 		if err := tx.markUnsettled(row.key, record); err != nil {
 			return err
@@ -137,6 +140,9 @@ func (tx *transaction) removeRecord(row *recordRow) error {
 	}
 	tx.batch.Delete(row.rowKey)
 	tx.setUsage(row, BucketUsage{})
+	if err := tx.updateSummary(row, nil); err != nil {
+		return err
+	}
 	return tx.releaseContent(row)
 }
 

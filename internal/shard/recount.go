@@ -22,6 +22,7 @@ type counterID struct{ rowKey, field string }
 
 // recount compares the stored counters with those recomputed from the rows. A missing counter is zero.
 type recount struct {
+	rows               rowReader
 	state              state
 	stored, recomputed map[counterID]int64
 	// sharedBodies holds the retained row key of each record that has IsRetained. Records precede the retained rows.
@@ -36,7 +37,7 @@ func (s *Shard) CheckCounters() error {
 		return err
 	}
 	defer snapshot.Close()
-	r := recount{stored: map[counterID]int64{}, recomputed: map[counterID]int64{}, sharedBodies: map[string]bool{}}
+	r := recount{rows: snapshot, stored: map[counterID]int64{}, recomputed: map[counterID]int64{}, sharedBodies: map[string]bool{}}
 	if err := r.loadState(snapshot); err != nil {
 		return err
 	}
@@ -119,6 +120,9 @@ func (r *recount) countRow(rowKey []byte, row rowstore.Row) (err error) {
 		var stored storedRecord
 		err = decodeValue(rowKey, row, &stored)
 		r.countRecord(rowKey, &stored)
+		err = cmp.Or(err, r.countVersion(rowKey, &stored.Record))
+	case prefixVersionSummary:
+		err = r.countSummary(rowKey, row)
 	case prefixRetained:
 		var retained retainedContent
 		err = decodeValue(rowKey, row, &retained)

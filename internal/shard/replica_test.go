@@ -55,6 +55,7 @@ func newTestReplica(t testingT, cluster topology.Site) *testReplica {
 		}
 	})
 	replica.run(&AdvanceEpoch{Epoch: 1})
+	replica.summarizeVersions()
 	return replica
 }
 
@@ -138,4 +139,10 @@ func (r *testReplica) getStatus() Status {
 	status, err := r.GetStatus()
 	require.NoError(r.t, err)
 	return status
+}
+
+func (r *testReplica) summarizeVersions() {
+	for command := require.Value(r.PlanSummaries()); command != nil; command = require.Value(r.PlanSummaries()) {
+		r.run(command)
+	}
 }

@@ -37,6 +37,8 @@ type Shard struct {
 	buffers  buffers
 
 	published atomic.Pointer[state] // Immutable; never ahead of the table.
+	// applySequence is odd from the end of Apply, before its batch is committed, until Publish. See loadCurrentWithoutSnapshot.
+	applySequence atomic.Uint64
 	// stateBeforeCeiling is the value of published when an accessCeiling was last stored.
 	stateBeforeCeiling atomic.Pointer[state]
 	// deferredFloors holds, per priority, a position below which no deferred
@@ -68,6 +70,7 @@ func (s *Shard) WithPackReader(reader pack.Reader) *Shard {
 
 // Load reads the state that the replica caches in memory from table.
 func (s *Shard) Load(table *rowstore.Table) error {
+	s.applySequence.Or(1)
 	s.table.Store(table)
 	s.state = newState()
 	s.sessions = map[topology.NodeID]*sessionList{}
@@ -106,6 +109,7 @@ func (s *Shard) Apply(batch *rowstore.Batch, commands []multiraft.Command) error
 	tx.savePage(&s.buffers.dirtyPage)
 	tx.savePage(&s.buffers.tombstonePage)
 	tx.setValue(stateKey, &s.state)
+	s.applySequence.Or(1)
 	return tx.saveUsage()
 }
 
@@ -115,6 +119,7 @@ func (s *Shard) Publish() {
 		s.checkStateChange()
 	}
 	s.published.Store(s.state.clone())
+	s.applySequence.Store((s.applySequence.Load() | 1) + 1)
 	s.emptyRanges.markCommitted()
 }
 

@@ -55,8 +55,9 @@ type state struct {
 	LastReplacementTime int64 // The last replacedState.Time that was stored. Outside its window, no write reads those states.
 	RecentPurges        recentPurges
 
-	EarlyEnd     uint64 // No dirty entry from this position on has an early result.
-	CorrectedEnd uint64 // See AcknowledgeEarly.
+	EarlyEnd                uint64 // No dirty entry from this position on has an early result.
+	CorrectedEnd            uint64 // See AcknowledgeEarly.
+	VersionsSummarizedBelow []byte // Each versionSummary covers the records below this row key. It is replaced, never modified.
 
 	prefixes prefixSummary `msg:"-"` // It rarely changes, so it has a row of its own.
 }

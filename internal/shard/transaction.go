@@ -39,6 +39,7 @@ type buffers struct {
 	row         recordRow
 	replacement storedRecord
 	comparison  []byte
+	summaryKey  []byte
 	usage       usageChanges
 	keyChanges  keyChanges   // Of the unit that is being merged.
 	editCache   keyEditCache // Of that unit.

@@ -1,7 +1,9 @@
 package shard
 
 import (
+	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/epochstore/epochstore/internal/object"
 )
@@ -31,15 +33,37 @@ func (s *Shard) loadForRead(row *recordRow, key object.Key) error {
 	if !key.IsCurrentVersion() {
 		return row.load(s.getView(), key)
 	}
+	key = key.GetObjectKey()
+	if isLoaded, err := s.loadCurrentWithoutSnapshot(row, key); isLoaded || err != nil {
+		return err
+	}
 	source, release, err := s.openSnapshot()
 	if err != nil {
 		return err
 	}
 	defer release()
-	if err := s.loadCurrentVersion(source, row, key.GetObjectKey()); err != nil {
+	if err := s.loadCurrentVersion(source, row, key); err != nil {
 		return err
 	}
 	return source.markRepeatedDate(key, &row.Record)
+}
+
+// loadCurrentWithoutSnapshot is loadForRead for the current version of the object key. It reports
+// false if that needs an iterator, or if a batch may have been committed between two of its lookups.
+func (s *Shard) loadCurrentWithoutSnapshot(row *recordRow, key object.Key) (isLoaded bool, err error) {
+	sequence := s.applySequence.Load()
+	if sequence%2 == 1 {
+		return false, nil
+	}
+	source := s.getView()
+	if isLoaded, err = source.loadHead(row, key); !isLoaded {
+		return false, err
+	}
+	if err := source.loadNullIfCurrent(row, key); err != nil {
+		return false, err
+	}
+	err = source.markRepeatedDate(key, &row.Record)
+	return s.applySequence.Load() == sequence, err
 }
 
 // loadCurrentVersion loads the current version of an object, which may be a delete marker.
@@ -48,19 +72,52 @@ func (s *Shard) loadCurrentVersion(source cursorSource, row *recordRow, key obje
 	if err := s.loadHighestNamedVersion(source, row, key); err != nil {
 		return err
 	}
+	return source.loadNullIfCurrent(row, key)
+}
+
+// loadNullIfCurrent replaces row, a result of loadHighestNamedVersion, by that of the null version unless it is above that.
+func (v view) loadNullIfCurrent(row *recordRow, key object.Key) error {
+	if !row.Record.IsVisible() {
+		return row.load(v, key)
+	}
+	if _, found, err := v.rows.Get(makeRecordKey(key)); !found {
+		return err
+	}
 	var null recordRow
-	err := null.load(source.view, key)
+	err := null.load(v, key)
 	if !isAbove(&row.Record, &null.Record) {
 		*row = null
 	}
 	return err
 }
 
+// loadHead is loadHighestNamedVersion with point lookups only. It reports false after an error, if
+// there are no summaries yet, or if the head is under a prefix tombstone that awaits its sweep.
+func (v view) loadHead(row *recordRow, key object.Key) (isLoaded bool, err error) {
+	if !v.state.hasSummaries() {
+		return false, nil
+	}
+	var summary versionSummary
+	row.Record.Content.Version = object.Version{}
+	row.rowKey = appendObjectKey(slices.Grow(row.rowKey[:0], maxVersionRowKeyOverhead+len(key.Name)), prefixVersionSummary, key)
+	if err := summary.loadRow(v.rows, row.rowKey); err != nil || !summary.hasHead() {
+		return err == nil, err
+	}
+	err = row.load(v, key.MakeVersionKey(summary.head))
+	return err == nil && row.Record.IsVisible(), err
+}
+
+// maxVersionRowKeyOverhead is the length of a version's row key without the object's name, unless that has a zero byte.
+const maxVersionRowKeyOverhead = objectKeyHeaderSize + 2 + 48
+
 // loadHighestNamedVersion leaves row.Record invisible if the object has no visible version except the null version.
 func (s *Shard) loadHighestNamedVersion(source cursorSource, row *recordRow, key object.Key) error {
+	if isLoaded, err := source.loadHead(row, key); isLoaded || err != nil {
+		return err
+	}
 	row.Record.Content.Version = object.Version{}
 	var highest object.VersionID
-	err := s.scanNamedVersions(source, key, func(record *object.Record) bool {
+	err := s.scanVersionRows(source, key, highestPosition, func(record *object.Record) bool {
 		highest = record.GetPosition()
 		return false
 	})
@@ -70,9 +127,28 @@ func (s *Shard) loadHighestNamedVersion(source cursorSource, row *recordRow, key
 	return row.load(source.view, key.MakeVersionKey(highest))
 }
 
+// highestPosition is above every version.
+var highestPosition = object.VersionID{Version: object.HighestVersion}
+
 // scanNamedVersions visits the versions of an object except the null version, newest first, until visit returns false.
 func (s *Shard) scanNamedVersions(source cursorSource, key object.Key, visit func(*object.Record) bool) error {
-	first := key.MakeVersionKey(object.VersionID{Version: object.HighestVersion})
+	var summary versionSummary
+	if isKnown, err := source.loadSummary(key, &summary); !isKnown {
+		return cmp.Or(err, s.scanVersionRows(source, key, highestPosition, visit))
+	}
+	if !summary.hasHead() {
+		return nil
+	}
+	var head recordRow
+	if err := head.load(source.view, key.MakeVersionKey(summary.head)); err != nil || head.Record.IsVisible() && !visit(&head.Record) || summary.rowCount == 1 {
+		return err
+	}
+	return s.scanVersionRows(source, key, summary.head, visit)
+}
+
+// scanVersionRows is scanNamedVersions for the versions beneath above, with an iterator.
+func (s *Shard) scanVersionRows(source cursorSource, key object.Key, above object.VersionID, visit func(*object.Record) bool) error {
+	first := makeFollowingKey(key.MakeVersionKey(above))
 	cursor, err := s.openCursor(source, first, key.MakeVersionKey(object.CurrentVersionID))
 	if err != nil {
 		return err

@@ -1,0 +1,210 @@
+package shard
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/storage/rowstore"
+)
+
+//msgp:ignore versionSummary summarizedRow summaryDecoder
+
+// An iterator over the versions of an object reads a block of every sstable that may have one. So each object with a row in
+// object.NamespaceVersions also has a summary, which a point lookup finds. It is local to the cluster.
+
+// prefixVersionSummary is the row prefix of: bucket, name -> versionSummary.
+const prefixVersionSummary = 'V'
+
+// maxRecentRowCount bounds versionSummary.recent.
+const maxRecentRowCount = 4
+
+// versionSummary describes the rows of one object in object.NamespaceVersions. CheckCounters verifies its invariants.
+type versionSummary struct {
+	// head is a row that is stored as visible, or zero. Every row above it is a tombstone, or is covered by a prefix tombstone.
+	head     object.VersionID
+	highest  object.VersionID // No row is above it.
+	rowCount uint64           // Tombstones included. The summary is deleted with the last row.
+	// recent[:recentCount] are rows with their latest versions. No other row has a register above latestOfOthers.
+	latestOfOthers object.Version
+	recentCount    int
+	recent         [maxRecentRowCount]summarizedRow
+}
+
+type summarizedRow struct {
+	id     object.VersionID
+	latest object.Version
+}
+
+// makeSummaryKey returns the row key of the summary of the object that key belongs to.
+func makeSummaryKey(key object.Key) []byte {
+	key = key.GetObjectKey()
+	return appendObjectKey(make([]byte, 0, objectKeyHeaderSize+len(key.Name)), prefixVersionSummary, key)
+}
+
+func (s *versionSummary) listRecent() []summarizedRow { return s.recent[:s.recentCount] }
+
+func (s *versionSummary) hasHead() bool { return s.head != object.VersionID{} }
+
+// removeRecent removes the rows for which isRemoved holds from recent.
+func (s *versionSummary) removeRecent(isRemoved func(summarizedRow) bool) {
+	s.recentCount = len(slices.DeleteFunc(s.listRecent(), isRemoved))
+}
+
+// recordWrite accounts for record, which is stored in the row of version id. It never lowers the head.
+func (s *versionSummary) recordWrite(id object.VersionID, record *object.Record, stable object.Version) {
+	if record.IsVisible() && id.Compare(s.head) > 0 {
+		s.head = id
+	}
+	if id.Compare(s.highest) > 0 {
+		s.highest = id
+	}
+	s.removeRecent(func(row summarizedRow) bool {
+		if row.id != id && !row.latest.After(stable) { // No unit needs it.
+			s.latestOfOthers = object.MaxVersion(s.latestOfOthers, row.latest)
+			return true
+		}
+		return row.id == id
+	})
+	added := summarizedRow{id: id, latest: record.GetLatestVersion()}
+	if s.recentCount < maxRecentRowCount {
+		s.recent[s.recentCount] = added
+		s.recentCount++
+		return
+	}
+	for index := range s.recent { // added ends as the row with the earliest change.
+		if added.latest.After(s.recent[index].latest) {
+			added, s.recent[index] = s.recent[index], added
+		}
+	}
+	s.latestOfOthers = object.MaxVersion(s.latestOfOthers, added.latest)
+}
+
+func appendVersion(buffer []byte, version object.Version) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(version.Epoch)), version.Sequence)
+}
+
+func appendVersionID(buffer []byte, id object.VersionID) []byte {
+	return appendVersion(appendVersion(buffer, id.Version), id.Source)
+}
+
+// appendEncoding appends the fields as unsigned varints. The layout is part of the storage format.
+func (s *versionSummary) appendEncoding(buffer []byte) []byte {
+	buffer = appendVersionID(appendVersionID(buffer, s.head), s.highest)
+	buffer = appendVersion(binary.AppendUvarint(buffer, s.rowCount), s.latestOfOthers)
+	for _, row := range s.listRecent() {
+		buffer = appendVersion(appendVersionID(buffer, row.id), row.latest)
+	}
+	return buffer
+}
+
+// summaryDecoder reads the result of appendEncoding.
+type summaryDecoder struct {
+	data        []byte
+	isTruncated bool
+}
+
+func (d *summaryDecoder) readInteger() uint64 {
+	value, size := binary.Uvarint(d.data)
+	d.data, d.isTruncated = d.data[max(size, 0):], d.isTruncated || size <= 0
+	return value
+}
+
+func (d *summaryDecoder) readVersion() object.Version {
+	return object.Version{Epoch: object.Epoch(d.readInteger()), Sequence: d.readInteger()}
+}
+
+func (d *summaryDecoder) readVersionID() object.VersionID {
+	return object.VersionID{Version: d.readVersion(), Source: d.readVersion()}
+}
+
+func (s *versionSummary) decodeRow(rowKey []byte, row rowstore.Row) error {
+	decoder := summaryDecoder{data: row.Value}
+	s.head, s.highest = decoder.readVersionID(), decoder.readVersionID()
+	s.rowCount, s.latestOfOthers = decoder.readInteger(), decoder.readVersion()
+	for s.recentCount = 0; len(decoder.data) > 0 && s.recentCount < maxRecentRowCount; s.recentCount++ {
+		s.recent[s.recentCount] = summarizedRow{id: decoder.readVersionID(), latest: decoder.readVersion()}
+	}
+	if decoder.isTruncated || len(decoder.data) > 0 {
+		return fmt.Errorf("decode row %q: %x is not a version summary", rowKey, row.Value)
+	}
+	return nil
+}
+
+// loadRow replaces s by the summary at rowKey, which is empty if the object has no row.
+func (s *versionSummary) loadRow(rows rowReader, rowKey []byte) error {
+	row, found, err := rows.Get(rowKey)
+	if !found {
+		*s = versionSummary{}
+		return err
+	}
+	return s.decodeRow(rowKey, row)
+}
+
+// hasSummaries reports whether the summaries cover every row. Until then no read uses them.
+func (s *state) hasSummaries() bool { return bytes.Equal(s.VersionsSummarizedBelow, versionRowsEnd) }
+
+// isSummarized reports whether the summaries cover rowKey, the key of a record in object.NamespaceVersions.
+func (s *state) isSummarized(rowKey []byte) bool {
+	return bytes.Compare(rowKey, s.VersionsSummarizedBelow) < 0
+}
+
+// loadSummary loads the summary of the object key. It reports false if there are no summaries yet, or after an error.
+func (v view) loadSummary(key object.Key, summary *versionSummary) (isKnown bool, err error) {
+	if !v.state.hasSummaries() {
+		return false, nil
+	}
+	err = summary.loadRow(v.rows, makeSummaryKey(key))
+	return err == nil, err
+}
+
+// updateSummary follows each change to row, and updates row.exists if that is a version. stored is nil if the row was deleted.
+func (tx *transaction) updateSummary(row *recordRow, stored *object.Record) error {
+	if !row.key.IsVersion() || !tx.state.isSummarized(row.rowKey) || stored == nil && !row.exists {
+		return nil
+	}
+	var summary versionSummary
+	key, id := row.key.GetObjectKey(), row.key.GetVersionID()
+	tx.buffers.summaryKey = appendObjectKey(tx.buffers.summaryKey[:0], prefixVersionSummary, key)
+	rowKey := tx.buffers.summaryKey
+	if err := summary.loadRow(tx.batch, rowKey); err != nil {
+		return err
+	}
+	if !row.exists {
+		summary.rowCount++
+	}
+	row.exists = stored != nil
+	hasOtherRows := summary.rowCount > 1
+	if stored != nil {
+		summary.recordWrite(id, stored, tx.state.Stable)
+	} else if !hasOtherRows {
+		tx.batch.Delete(rowKey)
+		return nil
+	} else {
+		summary.rowCount--
+		summary.removeRecent(func(recent summarizedRow) bool { return recent.id == id })
+	}
+	if id == summary.head && (stored == nil || !stored.IsVisible()) {
+		if summary.head = (object.VersionID{}); hasOtherRows {
+			if err := tx.findHeadBeneath(key, id, &summary); err != nil {
+				return err
+			}
+		}
+	}
+	tx.buffers.value = summary.appendEncoding(tx.buffers.value[:0])
+	tx.batch.Set(rowKey, tx.buffers.value, rowstore.Body{})
+	return nil
+}
+
+// findHeadBeneath sets the head of summary, which is zero, to the highest visible version of the object key beneath removed.
+// It ignores a row that SummarizeVersions has yet to reach, whose removal would not update the summary.
+func (tx *transaction) findHeadBeneath(key object.Key, removed object.VersionID, summary *versionSummary) error {
+	return tx.scanVersionRows(tx.getCursorSource(), key, removed, func(record *object.Record) bool {
+		if position := record.GetPosition(); tx.state.isSummarized(makeRecordKey(key.MakeVersionKey(position))) {
+			summary.head = position
+		}
+		return false
+	})
+}

@@ -57,6 +57,7 @@ type readAheadRow struct {
 	rowKey                         []byte
 	exists, isOversized, needsUnit bool
 	covering                       object.Version // The result of findCoveringVersion.
+	siblings                       siblingBound
 }
 
 // DirtyObject is a dirty entry with its object.
@@ -68,6 +69,7 @@ type DirtyObject struct {
 	NeedsUnit bool           // The result of Shard.NeedsUnit.
 
 	neededBody rowstore.Body
+	siblings   siblingBound
 }
 
 // NewDirtyReader returns a reader of the entries in [from, to). needsBody selects the inline bodies to load.
@@ -130,7 +132,7 @@ func (r *DirtyReader) decodeObject(row *readAheadRow, stored *storedRecord) (dir
 	if err := decodeValue(row.rowKey, row.Row, stored); err != nil {
 		return dirty, err
 	}
-	dirty.Record, dirty.NeedsUnit = &stored.Record, row.needsUnit
+	dirty.Record, dirty.NeedsUnit, dirty.siblings = &stored.Record, row.needsUnit, row.siblings
 	applyCoveringVersion(dirty.Record, row.covering)
 	if !row.Body.IsEmpty() && !dirty.Record.Content.Deleted && r.needsBody(dirty.Entry, dirty.Record) {
 		dirty.neededBody = row.Body
@@ -148,6 +150,7 @@ func (r *DirtyReader) LoadBodies(ctx context.Context, objects []DirtyObject) {
 	for index, body := range r.shard.readBodies(ctx, bodies) {
 		dirty := &objects[index]
 		if dirty.Body = body; body == nil && !bodies[index].IsEmpty() {
+			dirty.siblings = siblingBound{}
 			dirty.Record, dirty.Body, dirty.Err = r.shard.ReadObject(ctx, dirty.Entry.Key, func(record *object.Record) bool { return r.needsBody(dirty.Entry, record) })
 		}
 	}
@@ -202,7 +205,7 @@ func (r *DirtyReader) listEntries() (entries []DirtyEntry, selected []int, _ err
 	return entries, selected, nil
 }
 
-// markUnits sets needsUnit of rows, which have been read.
+// markUnits sets needsUnit and siblings of rows, which have been read.
 func (r *DirtyReader) markUnits(rows []readAheadRow) (err error) {
 	needsUnit := map[object.BucketID]bool{} // The ID includes the namespace.
 	for index := range rows {
@@ -214,5 +217,5 @@ func (r *DirtyReader) markUnits(rows []readAheadRow) (err error) {
 		}
 		rows[index].needsUnit = needsUnit[key.Bucket]
 	}
-	return nil
+	return r.shard.boundSiblings(rows)
 }

@@ -19,7 +19,11 @@ type editTargets struct {
 
 // loadEditTargets needs findCurrentVersions, and the effects of evaluateOffers.
 func (p *unitPlan) loadEditTargets(source view) (targets editTargets, err error) {
-	stored, _, err := source.listKeyEdits(p.offers[0].Key.GetObjectKey())
+	var stored keyEdits
+	isUnsettled, err := source.isUnsettled(p.offers[0].Key)
+	if isUnsettled || err == nil && !source.state.hasSummaries() { // Replicas before release.VersionSettledKeys always scan.
+		stored, _, err = source.listKeyEdits(p.offers[0].Key.GetObjectKey())
+	}
 	for _, edit := range stored {
 		targets.edits = append(targets.edits, edit.Version)
 	}

@@ -199,7 +199,11 @@ func (m *Merge) apply(tx *transaction) (any, error) {
 		tx.buffers.editCache = keyEditCache{}
 		if len(units) > 0 && units[0].Start == index {
 			unit := units[0]
-			if units = units[1:]; m.needsPlan(&tx.state, unit) {
+			needsPlan, err := m.needsPlan(tx.getView(), unit)
+			if err != nil {
+				return nil, err
+			}
+			if units = units[1:]; needsPlan {
 				if err := m.mergeUnit(tx, unit, outcomes[index:unit.End]); err != nil {
 					return nil, err
 				}

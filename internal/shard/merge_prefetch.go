@@ -1,6 +1,8 @@
 package shard
 
-// makeRowKeys returns the key of the record of each offer.
+import "github.com/epochstore/epochstore/internal/object"
+
+// makeRowKeys returns the key of the record of each offer, and then that of the summary of each object with an offered version.
 func (m *Merge) makeRowKeys() [][]byte {
 	size := 0
 	for index := range m.Offers {
@@ -10,6 +12,13 @@ func (m *Merge) makeRowKeys() [][]byte {
 	for index := range m.Offers {
 		rowKeys[index] = appendObjectKey(free[:0], prefixRecord, m.Offers[index].Key)
 		free = free[len(rowKeys[index]):]
+	}
+	var previous object.Key
+	for index := range m.Offers {
+		if key := m.Offers[index].Key; key.IsVersion() && key.GetObjectKey() != previous {
+			previous = key.GetObjectKey()
+			rowKeys = append(rowKeys, makeSummaryKey(previous))
+		}
 	}
 	return rowKeys
 }

@@ -87,8 +87,21 @@ func (p *unitPlan) findHighestMissing(end object.Version) int {
 }
 
 // needsPlan reports false if unit has one offer, which nothing can delay but its own body.
-func (m *Merge) needsPlan(current *state, unit Unit) bool {
-	return unit.End != unit.Start+1 || !unit.IsComplete() || unit.OmittedCurrent != nil || m.IsPull || current.PendingCount > 0
+func (m *Merge) needsPlan(source view, unit Unit) (bool, error) {
+	if unit.End != unit.Start+1 || !unit.IsComplete() || unit.OmittedCurrent != nil || m.IsPull {
+		return true, nil
+	}
+	return source.mayHavePending(m.Offers[unit.Start].Key)
+}
+
+// mayHavePending reports false if the object of key has no pending offers. Replicas before
+// release.VersionSettledKeys consider only the count, and all replicas must decide alike.
+func (v view) mayHavePending(key object.Key) (bool, error) {
+	if v.state.PendingCount == 0 || !v.state.hasSummaries() {
+		return v.state.PendingCount > 0, nil
+	}
+	_, found, err := v.rows.Get(makePendingKey(key))
+	return found, err
 }
 
 // planUnit decides which offers of unit merge now.
@@ -98,8 +111,13 @@ func (m *Merge) planUnit(s *Shard, source cursorSource, unit Unit) ([]OfferEffec
 		return nil, err
 	}
 	missing := plan.findHighestMissing(object.HighestVersion)
-	if len(plan.offers) == 0 || missing < 0 && unit.Floor == (object.Key{}) && source.state.PendingCount == 0 {
+	if len(plan.offers) == 0 {
 		return plan.effects, nil
+	}
+	if missing < 0 && unit.Floor == (object.Key{}) {
+		if hasPending, err := source.mayHavePending(plan.offers[0].Key); !hasPending {
+			return plan.effects, err
+		}
 	}
 	if err := plan.findCurrentVersions(s, source); err != nil {
 		return nil, err
@@ -245,7 +263,11 @@ func (p *unitPlan) findCopy(edit object.KeyEdit) int {
 
 // EvaluateUnit is EvaluateOffer for the offers of a unit of merge. It also reports whether the unit needs a log write.
 func (s *Shard) EvaluateUnit(merge *Merge, unit Unit) (effects []OfferEffect, needsWrite bool, err error) {
-	if !merge.needsPlan(s.published.Load(), unit) {
+	needsPlan, err := merge.needsPlan(s.getView(), unit)
+	if err != nil {
+		return nil, false, err
+	}
+	if !needsPlan {
 		effect, err := s.EvaluateOffer(merge, &merge.Offers[unit.Start])
 		if needsWrite = effect.Changed != 0; err == nil && !needsWrite {
 			needsWrite, err = s.needsCeilingWrite(merge, &merge.Offers[unit.Start], effect)

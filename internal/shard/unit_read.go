@@ -46,6 +46,8 @@ type UnitQuery struct {
 	RowLimit int        // The number of versions to read.
 	// StartVersion is the shard's version before the first unit was read. With Below, the unit also has the highest version if that is later.
 	StartVersion object.Version
+	// IsWhole says that Offers are the whole unit, so that no row is read. See DirtyObject.IsWholeUnit.
+	IsWhole bool
 }
 
 type unitReader struct {
@@ -58,49 +60,39 @@ type unitReader struct {
 
 // UnitSource reads units as of the moment at which it was opened.
 type UnitSource struct {
-	shard       *Shard
-	source      cursorSource
-	hasKeyEdits map[object.BucketID]bool
+	shard  *Shard
+	source cursorSource
 }
 
 // OpenUnitSource returns a source for records that have been read before. The caller must call release.
 func (s *Shard) OpenUnitSource() (_ *UnitSource, release func(), err error) {
 	source, release, err := s.openSnapshot()
-	return &UnitSource{shard: s, source: source, hasKeyEdits: map[object.BucketID]bool{}}, release, err
-}
-
-// mayHaveKeyEdits reports false if the bucket of an object has no key edit.
-func (u *UnitSource) mayHaveKeyEdits(key object.Key) bool {
-	if _, isKnown := u.hasKeyEdits[key.Bucket]; !isKnown {
-		found, err := u.source.mayHaveRecords(key.MakeUnitPrefix(object.NamespaceKeyEdits).Bucket)
-		u.hasKeyEdits[key.Bucket] = found || err != nil
-	}
-	return u.hasKeyEdits[key.Bucket]
+	return &UnitSource{shard: s, source: source}, release, err
 }
 
 // AppendUnit adds the unit of query.Key to merge.
 func (u *UnitSource) AppendUnit(merge *Merge, query UnitQuery) error {
+	if start := len(merge.Offers); query.IsWhole {
+		merge.Offers = append(merge.Offers, query.Offers...)
+		merge.Units = append(merge.Units, Unit{Start: start, End: len(merge.Offers)})
+		return nil
+	}
 	r := unitReader{UnitQuery: query, shard: u.shard, source: u.source.view, offers: slices.Clone(query.Offers), cut: object.HighestVersion}
 	err := r.refreshOffers()
 	if err == nil {
 		err = r.addNullVersion()
 	}
 	var lastEdit object.Key
-	if err == nil && u.mayHaveKeyEdits(query.Key) {
-		edits := query.Key.MakeUnitPrefix(object.NamespaceKeyEdits)
-		lastEdit, err = r.addRange(makeFollowingKey(makeKeyEditSentinel(query.Key)), makePrefixEnd(edits), math.MaxInt)
+	if err == nil {
+		lastEdit, err = r.addKeyEdits()
+	}
+	if err == nil && query.Below != (object.Key{}) {
+		err = r.addNewHighestVersion(u.source)
 	}
 	if err != nil {
 		return err
 	}
-	first := query.Key.MakeVersionKey(object.VersionID{Version: r.findHighestOfferedVersion()})
-	if query.Below != (object.Key{}) {
-		first = makeFollowingKey(query.Below)
-		if err := r.addNewHighestVersion(u.source); err != nil {
-			return err
-		}
-	}
-	floor, err := r.addRange(first, query.Key.MakeVersionKey(object.CurrentVersionID), query.RowLimit)
+	floor, err := r.addNamedVersions()
 	if err != nil {
 		return err
 	}
@@ -153,6 +145,59 @@ func (r *unitReader) addNullVersion() error {
 	return err
 }
 
+// addKeyEdits is addRange for the key edits.
+func (r *unitReader) addKeyEdits() (last object.Key, err error) {
+	sentinel := makeKeyEditSentinel(r.Key)
+	if _, found, err := r.source.rows.Get(makeRecordKey(sentinel)); !found {
+		return last, err
+	}
+	return r.addRange(makeFollowingKey(sentinel), makePrefixEnd(r.Key.MakeUnitPrefix(object.NamespaceKeyEdits)), math.MaxInt)
+}
+
+// addNamedVersions is addRange for the versions. It returns Unit.Floor.
+func (r *unitReader) addNamedVersions() (floor object.Key, err error) {
+	first := makeFollowingKey(r.Below)
+	if r.Below == (object.Key{}) {
+		highest := object.VersionID{Version: r.findHighestOfferedVersion()}
+		if isComplete, err := r.addRecentVersions(highest); isComplete || err != nil {
+			return floor, err
+		}
+		first = r.Key.MakeVersionKey(highest)
+	}
+	return r.addRange(first, r.Key.MakeVersionKey(object.CurrentVersionID), r.RowLimit)
+}
+
+// addRecentVersions adds the versions at or beneath highest with point lookups, if the summary lists all that the peer may lack.
+func (r *unitReader) addRecentVersions(highest object.VersionID) (isComplete bool, err error) {
+	var summary versionSummary
+	if isKnown, err := r.source.loadSummary(r.Key, &summary); !isKnown || summary.latestOfOthers.After(r.Shipped) || summary.recentCount > r.RowLimit {
+		return false, err
+	}
+	if covering, err := r.source.findCoveringVersion(r.Key); err != nil || covering != (object.Version{}) {
+		return false, err
+	}
+	slices.SortFunc(summary.listRecent(), func(x, y summarizedRow) int { return y.id.Compare(x.id) })
+	for _, recent := range summary.listRecent() {
+		if key := r.Key.MakeVersionKey(recent.id); recent.latest.After(r.Shipped) && recent.id.Compare(highest) <= 0 && !r.isDue(key) {
+			var row recordRow
+			if err := row.load(r.source, key); err != nil {
+				return false, err
+			}
+			r.addRecord(key, &row.Record)
+		}
+	}
+	return true, nil
+}
+
+func (r *unitReader) isDue(key object.Key) bool {
+	for index := range r.Offers {
+		if r.Offers[index].Key == key {
+			return true
+		}
+	}
+	return false
+}
+
 // addNewHighestVersion adds the highest named version, if it is above Below and the previous units may have been read before it was written.
 // Without it, a later removal beneath Below would uncover a version on the peer that has not been current here since.
 func (r *unitReader) addNewHighestVersion(source cursorSource) error {
@@ -166,8 +211,7 @@ func (r *unitReader) addNewHighestVersion(source cursorSource) error {
 
 // addRecord offers record unless the peer or the unit has it. It returns the size that it adds.
 func (r *unitReader) addRecord(key object.Key, record *object.Record) (size int) {
-	if !record.GetLatestVersion().After(r.Shipped) || record.Content.Version.After(r.cut) || key == r.Pinned && record.Content.Deleted && !r.hasKeyEditAfterPinned() ||
-		slices.ContainsFunc(r.Offers, func(offer Offer) bool { return offer.Key == key }) {
+	if !record.GetLatestVersion().After(r.Shipped) || record.Content.Version.After(r.cut) || key == r.Pinned && record.Content.Deleted && !r.hasKeyEditAfterPinned() || r.isDue(key) {
 		return 0
 	}
 	r.offers = append(r.offers, Offer{Key: key, Record: *record})

@@ -89,7 +89,7 @@ func (m *Merge) validate(bodySize int64) error {
 		}
 	}
 	if len(m.Hints) > 0 {
-		if err := rowstore.Hints(m.Hints).Validate(len(m.Offers)); err != nil {
+		if err := rowstore.Hints(m.Hints).Validate(len(m.makeRowKeys())); err != nil {
 			return err
 		}
 	}

@@ -10906,8 +10906,8 @@ func (z *sessionResult) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 28
-	o = append(o, 0xdc, 0x0, 0x1c)
+	// array header, size 29
+	o = append(o, 0xdc, 0x0, 0x1d)
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Version")
@@ -11004,6 +11004,7 @@ func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.EarlyEnd)
 	o = msgp.AppendUint64(o, z.CorrectedEnd)
 	o = msgp.AppendBytes(o, z.VersionsSummarizedBelow)
+	o = msgp.AppendUint64(o, z.TrailingCount)
 	return
 }
 
@@ -11473,6 +11474,14 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.TrailingCount, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TrailingCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -11499,7 +11508,7 @@ func (z *state) Msgsize() (s int) {
 	for za0003 := range z.Holds {
 		s += z.Holds[za0003].Msgsize()
 	}
-	s += msgp.Int64Size + msgp.Int64Size + 1 + msgp.Int64Size + z.RecentPurges.LowestVersion.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.VersionsSummarizedBelow)
+	s += msgp.Int64Size + msgp.Int64Size + 1 + msgp.Int64Size + z.RecentPurges.LowestVersion.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.VersionsSummarizedBelow) + msgp.Uint64Size
 	return
 }
 

@@ -114,6 +114,9 @@ func (tx *transaction) enqueueDirty(entry DirtyEntry) error {
 		tx.state.OldestDirty = entry.OldestChange
 	}
 	entry.Position = tx.state.Dirty.Tail
+	if tx.state.TrailingCount++; entry.IsCorrection() {
+		tx.state.TrailingCount = 0
+	}
 	counters := tx.getOrCreateCounters(entry.GetEpoch())
 	counters.BacklogObjects++
 	counters.BacklogBytes += entry.Size

@@ -144,3 +144,21 @@ func TestEarlyResultOfALaterEpochDoesNotPreventRetention(t *testing.T) {
 	link.b.shipKey(testKey)
 	link.a.requireRetained(1, "body")
 }
+
+func TestStatusReportsCorrectionsWhateverElseFollowsThem(t *testing.T) {
+	replica := newTestReplica(t, topology.ClusterA)
+	replica.write(&Write{Operation: OperationDelete})
+	entries := replica.claimEntries()
+	requireShipped := func(expected bool) {
+		t.Helper()
+		if actual := replica.getStatus().ShippedCorrections; actual != expected {
+			t.Fatalf("ShippedCorrections is %t, expected %t", actual, expected)
+		}
+	}
+	replica.put(makeNamedKey("new"), "body")
+	requireShipped(false)
+	replica.run(&AcknowledgeEarly{CorrectedEnd: entries[0].Position + 1})
+	requireShipped(true)
+	replica.put(testKey, "body")
+	requireShipped(false)
+}

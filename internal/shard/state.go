@@ -58,6 +58,8 @@ type state struct {
 	EarlyEnd                uint64 // No dirty entry from this position on has an early result.
 	CorrectedEnd            uint64 // See AcknowledgeEarly.
 	VersionsSummarizedBelow []byte // Each versionSummary covers the records below this row key. It is replaced, never modified.
+	// TrailingCount is a lower bound of the entries that were added to the dirty list after its last correction.
+	TrailingCount uint64
 
 	prefixes prefixSummary `msg:"-"` // It rarely changes, so it has a row of its own.
 }

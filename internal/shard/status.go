@@ -69,8 +69,6 @@ func (s *Shard) GetStatus() (Status, error) {
 
 		RetainedCopyCount: s.CountRetainedCopies(),
 		Holds:             state.Holds,
-
-		ShippedCorrections: state.getCorrectedEnd() == state.Dirty.Tail,
 	}
 	for _, counters := range state.Counters {
 		status.BacklogObjects += counters.BacklogObjects
@@ -93,6 +91,7 @@ func (s *Shard) GetStatus() (Status, error) {
 	}
 
 	status.IsCopying = state.Copy.IsScanning || oldest.Position < state.Copy.EndPosition
+	status.ShippedCorrections = !status.IsCopying && state.getCorrectedEnd()+state.TrailingCount >= state.Dirty.Tail
 	switch {
 	case status.IsCopying: // The peer may lack any record, so Shipped stays zero.
 	case hasBacklog:

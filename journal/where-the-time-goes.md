@@ -1,0 +1,49 @@
+# Where the time of a failback goes
+
+One machine shows neither the long tail nor the network's limit. So the question for separate machines is: at full size, how long does each phase of the drain take,
+what do the machines do meanwhile, and why are the last ones last?
+
+## Method
+
+`bench failback --backlog 20000000 --rate 60000 --body-size 4096 --concurrency 512 --baseline 10s` on 2 x 40 virtual machines of 8 cores, 40 ms apart, with 16 load generators.
+Twice a second, every node's `/proc/stat`, `/proc/diskstats`, interface counters and `/metrics` are recorded, and every three seconds its goroutine profile. A sending machine has finished a phase when every shard that it leads has.
+The machines share their hosts, and their traffic passes through user-space tunnels that use their cores. Each column is one run, on its own set of machines.
+
+**The limit.** The backlog has 35.9 GB of bodies that nothing supersedes. With a 7 + 3 code each of 40 receivers must take in 1.28 GB. Just before the run, plain TCP from all senders carried
+316 MB/s into the mean receiver (161 to 348), of which users' writes need 13. That is 4.2 s, and the restart adds 0.9 s. Processors and disks are further from their limits than that.
+
+## Results
+
+| | e69082c2 |
+|---|---|
+| **Drain, and the limit** | **42.7 s; 5.1 s** |
+| Violations; failed requests | 0; 0 |
+| Seconds until half of the machines, 90% and the last had: | |
+| - elected their leaders | 0.7, 1.0, 1.1 |
+| - shipped 1% | 4.3, 5.9, 6.6 |
+| - shipped half | 16.9, 23.8, 26.7 |
+| - shipped everything | 26.5, 33.8, 42.7 |
+| Long tail | 8.9 s |
+| Deletes and ACL changes durable | 42.7 s |
+| Write, median and p99, before; during (ms) | 17, 206; 26, 126 |
+| Read without a pull, likewise | 10, 130; 12, 114 |
+| Request with a pull (ms); their share | 80, 217; 2.4% |
+| The median receiver, until 90% had finished: | |
+| - cores computing (before the restart); stolen; idle | 51% (37%); 3%; 43% |
+| - received from nodes; sent (MB/s) | 87; 65 |
+| - disk busy; written (MB/s) | 30%; 73 |
+| The median sender: | |
+| - cores computing; stolen; idle | 24%; 2%; 72% |
+| - sent (MB/s); disk busy | 40; 15% |
+| What a sender's batches wait for | 97% the peer's answer, with a full window; 3% the link's credit |
+| What they wait for on the receiver | 81% their pack's write; 15% the Raft commit; 4% the scheduler |
+| Why the last were last | A slower machine. Every shard had 140,000 objects. The last five shards' receiving leaders had 13 to 21% of their time stolen |
+
+## What follows from it
+
+**At e69082c2 the machines mostly wait.** No resource is half used by the drain. A shard's rate is its window divided by the time to collect, encode and distribute a pack, so a leader that is a little slow paces its shard.
+The first four seconds go to the reverse catch-up of 1.4 million objects. The node with the last two shards was marked slow only after the drain.
+
+A slice of 2 x 5 machines, three of whose receivers lost about 25% of their time to their hosts, took 74 s with a third of its cores idle. So slow machines cost far more than their share.
+
+The baseline's p99 is no healthy one: a receiver had half of its time stolen, and its commits took 73 ms on average, against 6.5 ms on the median node.

@@ -9,6 +9,7 @@ import (
 	"github.com/epochstore/epochstore/internal/admin"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/testutil/require"
+	"github.com/epochstore/epochstore/internal/tools/chaos"
 	"github.com/epochstore/epochstore/internal/tools/history"
 	"github.com/epochstore/epochstore/internal/tools/workload"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -33,7 +34,7 @@ func (i *injector) startMixedDrain(driver *workload.Driver) (oldPrimary topology
 	require.NoError(i.t, i.waitUntilServing(driver))
 	oldPrimary = i.findPrimary()
 	i.writeKeys(driver, oldPrimary, 0, correctedKeyCount, history.PutWithMetadata)
-	require.NoError(i.t, i.waitUntilDrained())
+	require.NoError(i.t, i.waitForStatus(chaos.CheckDrained))
 	defer i.cutRoutes(func(r route) bool { return r.from.GetSite() == oldPrimary && r.to.GetSite() == oldPrimary.GetPeer() })()
 	const middle = (correctedKeyCount + mixedBacklogLength) / 2
 	i.writeKeys(driver, oldPrimary, correctedKeyCount, middle, history.Put)
@@ -88,7 +89,7 @@ func TestSeededDrainsSkipNoEntryBetweenPasses(t *testing.T) {
 			if round == 0 && backlog < mixedBacklogLength-correctedKeyCount {
 				t.Errorf("the backlog is %d objects at the first fault, expected all new keys to remain", backlog)
 			}
-			i.logEvent("fault %d at a backlog of %d objects", index, backlog)
+			t.Logf("fault %d at a backlog of %d objects", index, backlog)
 			faults[index]()
 			limit = max(1, backlog)
 		}

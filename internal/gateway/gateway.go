@@ -62,6 +62,7 @@ type Statistics struct {
 
 // Gateway serves object operations. It is safe for concurrent use.
 type Gateway struct {
+	node        topology.NodeID
 	site        topology.Site
 	control     Control
 	router      *shardrpc.Router
@@ -84,6 +85,7 @@ type Gateway struct {
 // New returns a Gateway with a new session.
 func New(options Options) *Gateway {
 	g := &Gateway{
+		node:       options.Node,
 		site:       options.Node.GetSite(),
 		control:    options.Control,
 		router:     options.Router,

@@ -24,6 +24,7 @@ const hotShardDivisor = 4
 // packTarget writes packs for one shard of the gateway's own cluster.
 type packTarget struct {
 	*packwriter.Writer
+	address     shardrpc.Address
 	congestedAt atomic.Pointer[time.Time]
 }
 
@@ -31,6 +32,7 @@ func (g *Gateway) newPackTargets() []packTarget {
 	targets := make([]packTarget, g.shardCount)
 	for index := range targets {
 		address := shardrpc.Address{Cluster: g.site, Shard: topology.ShardID(index)}
+		targets[index].address = address
 		targets[index].Writer = packwriter.New(packwriter.Options{
 			Shard: address.Shard,
 			Store: g.packs,
@@ -55,9 +57,10 @@ func (t *packTarget) isLogCongested(now time.Time) bool {
 
 // shouldBypassLog reports whether a pack is the faster way for an inline body. If many
 // shards or the pack disks are congested too, the whole cluster is, and the cheaper way is better.
+// On the shard's leader, a pack would only add to the traffic that delays the log.
 func (g *Gateway) shouldBypassLog(target *packTarget) bool {
 	now, congestedCount := time.Now(), 0
-	if !target.isLogCongested(now) || g.admission.packWrites.IsFull() || g.control.GetConfiguration().GetPrimary() != g.site {
+	if !target.isLogCongested(now) || g.router.GetLeader(target.address) == g.node || g.admission.packWrites.IsFull() || g.control.GetConfiguration().GetPrimary() != g.site {
 		return false
 	}
 	for index := range g.packTargets {

@@ -12,7 +12,7 @@ import (
 
 func (n *Node) startPacking() error {
 	n.packing = packing.Start(packing.Options{
-		Cluster:          n.options.ID.GetSite(),
+		Node:             n.options.ID,
 		Host:             n.host,
 		Log:              n.log,
 		Packs:            n.packs,

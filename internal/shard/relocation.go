@@ -70,6 +70,24 @@ func (r *Relocation) matchesBody(stored *StoredBody) bool {
 	return stored.Version == r.Version && stored.Body.CRC == r.To.CRC && stored.Body.Packed.Pack == r.FromPack
 }
 
+// ReadRelocatedBody returns the verified bytes that relocation moves, in buffer if its capacity
+// suffices. It returns nil if this replica has no intact copy of them in its log.
+func (s *Shard) ReadRelocatedBody(relocation *Relocation, buffer []byte) []byte {
+	table := s.table.Load()
+	row, _, err := table.Get(relocation.RowKey)
+	if err != nil || !row.Body.IsInLog() {
+		return nil
+	}
+	if stored, err := describeBody(relocation.RowKey, row); err != nil || !relocation.matchesBody(&stored) {
+		return nil
+	}
+	content, err := table.ReadBody(relocation.RowKey, row.Body, buffer)
+	if err != nil {
+		return nil
+	}
+	return content
+}
+
 // StoredBody is the body of one row.
 type StoredBody struct {
 	Key BodyKey

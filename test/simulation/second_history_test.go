@@ -114,17 +114,22 @@ func TestStatusTellsTheFirstHistoryFromTheSecond(t *testing.T) {
 	})
 }
 
+func (d *deployment) fetchMetrics(m *machine) string {
+	client := http.Client{Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: &tls.Config{RootCAs: m.tls.RootCAs}, DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+		return d.network.GetHost(transport.Operator).DialAddress(ctx, m.id, address)
+	}}}
+	response, err := client.Get("https://admin:" + d.config.Console.Password + "@" + require.Value(d.config.FindNode(m.id)).AdminAddress + "/metrics")
+	require.NoError(d.t, err)
+	metrics := string(require.Value(io.ReadAll(response.Body)))
+	require.NoError(d.t, response.Body.Close())
+	return metrics
+}
+
 // hasHistoriesMetric reports whether m exports the series on which the alert EpochstoreHistoriesDiffer fires.
 func (f bucketFixture) hasHistoriesMetric(m *machine) bool {
-	client := http.Client{Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: &tls.Config{RootCAs: m.tls.RootCAs}, DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
-		return f.network.GetHost(transport.Operator).DialAddress(ctx, m.id, address)
-	}}}
-	response, err := client.Get("https://admin:" + f.config.Console.Password + "@" + require.Value(f.config.FindNode(m.id)).AdminAddress + "/metrics")
-	require.NoError(f.t, err)
-	metrics := string(require.Value(io.ReadAll(response.Body)))
-	require.NoError(f.t, response.Body.Close())
+	metrics := f.fetchMetrics(m)
 	if !strings.Contains(metrics, "epochstore_problems") {
-		f.t.Fatalf("the metrics of %s have status %d and no diagnosis: %s", m.id, response.StatusCode, metrics)
+		f.t.Fatalf("the metrics of %s have no diagnosis: %s", m.id, metrics)
 	}
 	return strings.Contains(metrics, `kind="HistoriesDiffer"`)
 }

@@ -29,6 +29,7 @@ func collectDisks(out output, disks []disk.Status) {
 func collectPackStore(out output, statistics packstore.Statistics) {
 	out.addCounter("pack_writes_total", "Packs that the node encoded and wrote.", statistics.WrittenPacks)
 	out.addCounter("pack_written_bytes_total", "Bytes of those packs, without parity.", statistics.WrittenBytes)
+	out.addCounter("pack_shared_bytes_total", "Bytes of their fragments that followers built from their own logs.", statistics.SharedBytes)
 	out.addCounter("pack_incomplete_writes_total", "Packs written without the fragment of a slow or unreachable node.", statistics.IncompleteWrites)
 	out.addCounter("pack_read_bytes_total", "Bytes that the node requested from packs.", statistics.ReadBytes)
 	out.addCounter("pack_decoded_reads_total", "Ranges that were restored from other fragments.", statistics.DecodedReads)

@@ -31,7 +31,7 @@ func (s *Service) CompactShard(ctx context.Context, id topology.ShardID) error {
 		reclaimError = nil // Nothing can move them, and the status reports their packs.
 	}
 	// This round packs the whole log in the caller's class, so its duration must not limit uploads.
-	_, _, packingError := w.packer.packBodies(ctx, s.options.Log.GetEndPosition(), 0, new(uploadLimiter))
+	packingError := w.packer.runRound(ctx, &packingRound{endPosition: s.options.Log.GetEndPosition()}, new(uploadLimiter))
 	if errors.Is(packingError, packstore.ErrFull) {
 		packingError = nil // The log keeps the live bodies and erases the dead ones, and the status reports the full disks.
 	}

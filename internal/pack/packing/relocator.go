@@ -3,7 +3,6 @@ package packing
 import (
 	"cmp"
 	"context"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -32,6 +31,7 @@ type relocator struct {
 	*worker
 	slots       *semaphore.Weighted
 	writer      *packwriter.Writer
+	shared      *sharedStore // The store of writer, if the bodies are in the log.
 	movedBytes  *atomic.Uint64
 	observePack func(cost int64) // If set, it is called after each pack that has taken bodies.
 
@@ -79,16 +79,18 @@ func (r *relocator) writePack(ctx context.Context, bodies []shard.StoredBody) (*
 	for index := range bodies {
 		size += int(bodies[index].Body.GetLength()) + len(bodies[index].Key) + manifestEntryOverhead
 	}
-	buffer := r.buffers.Get().(*[]byte)
+	buffer := r.buffers.Get(size)
 	defer r.buffers.Put(buffer)
-	*buffer = slices.Grow((*buffer)[:0], size)
 
-	target, err := r.writer.Open(ctx, *buffer)
+	target, err := r.writer.Open(ctx, buffer)
 	if err != nil {
 		return nil, nil, err
 	}
 	relocations, err := r.copyBodies(ctx, target, bodies)
 	if err == nil && len(relocations) > 0 {
+		if r.shared != nil {
+			r.shared.bodies = relocations
+		}
 		err = target.Commit(ctx, pack.FullStrength)
 	}
 	return target, relocations, err

@@ -6,12 +6,14 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/epochstore/epochstore/internal/base/freelist"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/maintenance"
 	"github.com/epochstore/epochstore/internal/multiraft"
@@ -29,11 +31,14 @@ const (
 	// slot, because they wait for every other class of work.
 	logPackSlots, rewriteSlots = 2, 1
 	maxPackBytes               = 64 << 20
+
+	roundsPerPackAge = 8
+	maxCheckInterval = time.Second
 )
 
 // Options configures a Service.
 type Options struct {
-	Cluster          topology.Site
+	Node             topology.NodeID
 	Host             *multiraft.Host
 	Log              *segmentlog.Log
 	Packs            *packstore.Store
@@ -57,21 +62,31 @@ type Service struct {
 	runner  *maintenance.Runner[*worker]
 
 	logPacks, rewrites          *semaphore.Weighted
-	buffers                     sync.Pool // Of *[]byte.
+	buffers                     freelist.Buffers
 	packedBytes, rewrittenBytes atomic.Uint64
+
+	agedPosition atomic.Uint64 // Of the log, before which bodies are old enough to be packed.
+	stopAges     func()
 }
 
 // Start runs a worker for each shard that the node leads.
 func Start(options Options) *Service {
 	options.PackAge = cmp.Or(options.PackAge, DefaultPackAge)
 	s := &Service{options: options, logPacks: semaphore.NewWeighted(logPackSlots), rewrites: semaphore.NewWeighted(rewriteSlots)}
-	s.buffers.New = func() any { return new([]byte) }
+	ctx, cancel := context.WithCancel(context.Background())
+	var tracker sync.WaitGroup
+	tracker.Go(func() { s.trackLogAges(ctx) })
+	s.stopAges = func() { cancel(); tracker.Wait() }
+	options.Packs.HandleSharedWrites(s.buildRange)
 	s.runner = maintenance.StartRunner(maintenance.RunnerOptions[*worker]{Host: options.Host, Logger: options.Logger, NewWorker: s.newWorker})
 	return s
 }
 
 // Close stops every worker and waits for it.
-func (s *Service) Close() { s.runner.Close() }
+func (s *Service) Close() {
+	s.runner.Close()
+	s.stopAges()
+}
 
 // GetStatistics returns the current counters.
 func (s *Service) GetStatistics() Statistics {
@@ -84,6 +99,19 @@ func (s *Service) getPackSize() int64 {
 	return min(int64(s.options.Log.GetSegmentSize()), maxPackBytes)
 }
 
+// getRoundInterval returns the longest time between two rounds of packing.
+func (s *Service) getRoundInterval() time.Duration { return s.options.PackAge / roundsPerPackAge }
+
+func (s *Service) getCheckInterval() time.Duration {
+	return min(s.getRoundInterval(), maxCheckInterval)
+}
+
+// getPhase returns a part of interval that spreads any number of shards evenly over it.
+func getPhase(id topology.ShardID, interval time.Duration) time.Duration {
+	_, fraction := math.Modf(float64(id) * math.Phi)
+	return time.Duration(fraction * float64(interval))
+}
+
 // worker packs one shard during one term of leadership.
 type worker struct {
 	*Service
@@ -94,13 +122,16 @@ type worker struct {
 }
 
 func (s *Service) newWorker(leader *maintenance.Leader) *worker {
-	incarnation := s.options.GetConfiguration().Clusters[s.options.Cluster].GetShardIncarnation(leader.ID)
+	incarnation := s.options.GetConfiguration().Clusters[s.options.Node.GetSite()].GetShardIncarnation(leader.ID)
 	w := &worker{Service: s, Leader: leader}
-	w.packer = logPacker{worker: w, writer: leader.NewPackWriter(s.options.Packs, incarnation), lock: semaphore.NewWeighted(1)}
+	w.packer = logPacker{worker: w, store: sharedStore{worker: w}, lock: semaphore.NewWeighted(1)}
+	w.packer.writer = leader.NewPackWriter(&w.packer.store, incarnation)
+	firstRoundAt := time.Now().Add(getPhase(leader.ID, s.getRoundInterval()))
+	w.packer.schedule = roundSchedule{packSize: s.getPackSize(), flushInterval: s.getRoundInterval(), flushAt: firstRoundAt, packAt: firstRoundAt, lastStart: time.Now()}
 	w.packer.limiter.overdueDelay = max(s.options.PackAge, minOverdueDelay)
 	w.reclaimer = reclaimer{
 		worker: w, writer: leader.NewPackWriter(reserveStore{s.options.Packs}, incarnation), lock: semaphore.NewWeighted(1),
-		lastRoundAt: time.Now(), lowestDeadShare: 1,
+		lastRoundAt: time.Now().Add(-getPhase(leader.ID, s.options.PackAge/reclaimRoundsPerPackAge)), lowestDeadShare: 1,
 	}
 	w.eraser = eraser{reclaimer: &w.reclaimer, termStart: time.Now()}
 	return w
@@ -110,7 +141,7 @@ func (s *Service) newWorker(leader *maintenance.Leader) *worker {
 func (w *worker) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	for _, task := range []maintenance.Task{
-		{Description: "pack aged bodies", Interval: w.options.PackAge / roundsPerPackAge, Run: w.packer.packAgedBodies},
+		{Description: "pack aged bodies", Interval: w.getCheckInterval(), Run: w.packer.packAgedBodies},
 		{Description: "rewrite packs", Interval: w.options.PackAge / reclaimChecksPerPackAge, Run: w.reclaimer.reclaimIfDue},
 		{Description: "erase the names of deleted objects", Interval: erasureCheckInterval, Run: w.eraser.eraseIfDue},
 		{Description: "release idle packs", Interval: holdInterval, Run: (&holdCollector{worker: w}).releaseIdlePacks},

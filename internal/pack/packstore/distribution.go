@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/pack"
 	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -17,6 +18,8 @@ const (
 	lateFactor      = 3
 	userSlack       = 50 * time.Millisecond
 	backgroundSlack = 500 * time.Millisecond
+	// userSlackPerByte applies beyond the size of an inline body, because a repair reads the whole pack.
+	userSlackPerByte = 100 * time.Nanosecond
 )
 
 // distribution sends some or all fragments of one pack to their nodes.
@@ -26,6 +29,7 @@ type distribution struct {
 	cells     [][]byte
 	placement *placement
 	strength  pack.Strength
+	replicas  *Replicas                 // May be nil.
 	failures  map[topology.NodeID]error // Receives the nodes that failed.
 	// damagedOffsets lists, by index, the blocks that a cell lacks.
 	damagedOffsets map[int][]int64
@@ -62,7 +66,7 @@ func (d *distribution) sendFragments(ctx context.Context, indexes []int) {
 				return hasFallbackCode.Load() && limit > 0 && time.Since(attemptStart) >= limit
 			}
 			senders.Go(func() {
-				disk, err := d.store.sendFragment(ctx, target, id, d.cells[index], d.damagedOffsets[index], mayAbandon)
+				disk, err := d.store.sendFragment(ctx, target, id, d.cells[index], d.damagedOffsets[index], d.newSharedCell(target.node, index), mayAbandon)
 				results <- sendResult{index, target, disk, err}
 			})
 		}
@@ -90,10 +94,10 @@ func (d *distribution) sendFragments(ctx context.Context, indexes []int) {
 				d.store.slowWriters.observeTiming(stragglerKey{node: result.target.node}, start, false)
 			}
 			hasFallbackCode.Store(d.canWrittenNodesHoldCode())
-			if writtenCount++; writtenCount == (len(indexes)+1)/2 {
+			if writtenCount++; writtenCount == d.getMedianRank(len(indexes)) {
 				medianDuration := time.Since(start)
-				lateDuration.Store(int64(lateFactor*medianDuration + getSlack(ctx)))
-				deadline = time.After((lateFactor-1)*medianDuration + getSlack(ctx))
+				lateDuration.Store(int64(lateFactor*medianDuration + getSlack(ctx, d.layout.Size)))
+				deadline = time.After((lateFactor-1)*medianDuration + getSlack(ctx, d.layout.Size))
 			}
 		case <-deadline:
 			isLate = true
@@ -112,9 +116,9 @@ func (d *distribution) sendFragments(ctx context.Context, indexes []int) {
 	}
 }
 
-func getSlack(ctx context.Context) time.Duration {
+func getSlack(ctx context.Context, packSize int64) time.Duration {
 	if scheduler.GetClass(ctx) == scheduler.ClassUser {
-		return userSlack
+		return min(userSlack+time.Duration(max(packSize-object.ChunkSize, 0))*userSlackPerByte, backgroundSlack)
 	}
 	return backgroundSlack
 }

@@ -14,8 +14,9 @@ import (
 //msgp:limit arrays:65536
 //msgp:replace topology.DiskID with:uint64
 //msgp:replace topology.NodeID with:uint32
+//msgp:replace topology.ShardID with:uint32
 //msgp:replace scheduler.Class with:uint8
-//msgp:vartuple writeRequest repairRequest candidate pieceHeader streamProgress readRequest deleteRequest nodeReport diskReport
+//msgp:vartuple writeRequest repairRequest candidate pieceHeader buildRequest streamProgress readRequest deleteRequest nodeReport diskReport
 
 const (
 	// methodWrite opens a stream. Its reply is a diskReport, sent when the fragment is durable.
@@ -29,6 +30,9 @@ const (
 	methodRepair   // Its reply is a pack.Layout.
 	methodProgress // Carries a pieceHeader. Its reply is a streamProgress.
 )
+
+// methodBuildPieces carries a buildRequest and the description of its range. Its reply is empty unless the node has added those pieces to the stream.
+const methodBuildPieces transport.Method = 720
 
 // serviceTimeSize is the size of the little-endian nanoseconds that a read has spent at its disk.
 const serviceTimeSize = 8
@@ -71,6 +75,15 @@ type candidate struct {
 type pieceHeader struct {
 	Stream uint64
 	Offset int64
+}
+
+type buildRequest struct {
+	Piece      pieceHeader // Of the range's first piece.
+	Class      scheduler.Class
+	Shard      topology.ShardID
+	PackOffset int64
+	Size       int
+	CRC        uint32
 }
 
 type streamProgress struct {

@@ -38,13 +38,12 @@ func (s *Store) executePlan(ctx context.Context, layout *pack.Layout, plan Plan,
 		return pack.Layout{}, err
 	}
 	defer memory.Release(min(size, maxRepairCharge))
-	buffer := cellBuffers.Get().(*[]byte)
+	buffer := cellBuffers.Get(int(size))
 	defer cellBuffers.Put(buffer)
-	*buffer = slices.Grow((*buffer)[:0], int(size))[:size]
 
 	cells, targets := make([][]byte, len(layout.Fragments)), make([]cellTarget, len(indexes))
 	for number, index := range indexes {
-		cells[index] = slices.Clip((*buffer)[int64(number)*layout.CellSize:][:layout.CellSize])
+		cells[index] = slices.Clip(buffer[int64(number)*layout.CellSize:][:layout.CellSize])
 		targets[number] = cellTarget{index, cells[index]}
 	}
 	var damagedOffsets map[int][]int64
@@ -56,7 +55,7 @@ func (s *Store) executePlan(ctx context.Context, layout *pack.Layout, plan Plan,
 		return pack.Layout{}, err
 	}
 	if len(plan.indexes) == 0 {
-		return s.writePack(ctx, layout.ID, (*buffer)[:layout.Size], writeOptions{reservation: reservation, keepsHeadroom: plan.keepsHeadroom})
+		return s.writePack(ctx, layout.ID, buffer[:layout.Size], writeOptions{reservation: reservation, keepsHeadroom: plan.keepsHeadroom})
 	}
 	repaired := *layout
 	repaired.Revision, repaired.Fragments = reservation, slices.Clone(layout.Fragments)

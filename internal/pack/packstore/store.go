@@ -65,6 +65,7 @@ type Store struct {
 
 type counters struct {
 	writtenPacks, writtenBytes, incompleteWrites atomic.Uint64
+	sharedBytes                                  atomic.Uint64
 	readBytes, decodedReads, hedgedReads         atomic.Uint64
 }
 
@@ -73,6 +74,7 @@ type Statistics struct {
 	WrittenPacks     uint64
 	WrittenBytes     uint64
 	IncompleteWrites uint64 // Returned with a missing fragment.
+	SharedBytes      uint64 // Of fragments, which their nodes built from their own copies.
 	ReadBytes        uint64
 	DecodedReads     uint64 // Ranges that were restored from other fragments.
 	HedgedReads      uint64 // Ranges for which other fragments were requested because of a delay.
@@ -113,7 +115,7 @@ func (s *Store) GetStatistics() Statistics {
 	c := &s.counters
 	return Statistics{
 		WrittenPacks: c.writtenPacks.Load(), WrittenBytes: c.writtenBytes.Load(), IncompleteWrites: c.incompleteWrites.Load(),
-		ReadBytes: c.readBytes.Load(), DecodedReads: c.decodedReads.Load(), HedgedReads: c.hedgedReads.Load(),
+		SharedBytes: c.sharedBytes.Load(), ReadBytes: c.readBytes.Load(), DecodedReads: c.decodedReads.Load(), HedgedReads: c.hedgedReads.Load(),
 	}
 }
 

@@ -35,7 +35,7 @@ var (
 
 // sendFragment writes cell to target and returns the disk on which it is durable.
 // The pieces follow the request without waiting for an answer. The disk's progress extends streamTimeout until mayAbandon returns true.
-func (s *Store) sendFragment(ctx context.Context, target candidate, id pack.FragmentID, cell []byte, damagedOffsets []int64, mayAbandon func() bool) (topology.DiskID, error) {
+func (s *Store) sendFragment(ctx context.Context, target candidate, id pack.FragmentID, cell []byte, damagedOffsets []int64, shared *sharedCell, mayAbandon func() bool) (topology.DiskID, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	write := writeRequest{
@@ -58,6 +58,12 @@ func (s *Store) sendFragment(ctx context.Context, target candidate, id pack.Frag
 				cancel(err)
 				break
 			}
+		}
+		if isBuilt, err := shared.buildPiece(ctx, &write, offset); err != nil {
+			cancel(err)
+			break
+		} else if isBuilt {
+			continue
 		}
 		piece := cell[offset:min(offset+disk.PieceSize, len(cell))]
 		credit, err := s.acquireCredit(ctx, target.node, len(piece))
@@ -114,7 +120,7 @@ type incomingStream struct {
 
 type receivedPiece struct {
 	data    []byte
-	request *transport.Request // Holds data.
+	request *transport.Request // Holds data. It is nil for a piece that this node has built.
 }
 
 func (s *Store) handleWrite(request *transport.Request) {

@@ -8,9 +8,9 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
-	"sync"
 
 	"github.com/epochstore/epochstore/internal/base/codec"
+	"github.com/epochstore/epochstore/internal/base/freelist"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/pack"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -45,14 +45,15 @@ type writeOptions struct {
 	strength      pack.Strength
 	mayUseReserve bool
 	keepsHeadroom bool
+	replicas      *Replicas // May be nil.
 }
 
 func (s *Store) writePack(ctx context.Context, id pack.ID, data []byte, options writeOptions) (pack.Layout, error) {
 	if len(data) == 0 {
 		return pack.Layout{}, fmt.Errorf("pack %s is empty", id)
 	}
-	buffer := cellBuffers.Get().(*[]byte)
-	defer cellBuffers.Put(buffer)
+	var buffer []byte
+	defer func() { cellBuffers.Put(buffer) }()
 	size, failures := int64(len(data)), map[topology.NodeID]error{}
 	for { // Each round excludes the nodes that failed in the last, and may choose a narrower code.
 		view, failureCount := s.newView(options.mayUseReserve), len(failures)
@@ -63,7 +64,8 @@ func (s *Store) writePack(ctx context.Context, id pack.ID, data []byte, options 
 		if !isComplete && (options.strength == pack.FullStrength || view.isFull(failures)) {
 			return pack.Layout{}, view.explainWriteFailure(id, failures)
 		}
-		cells, err := s.encodePack(ctx, placed.code, data, buffer)
+		view.preferReplicas(placed, options.replicas, s.options.Transport.GetSelf())
+		cells, err := s.encodePack(ctx, placed.code, data, &buffer)
 		if err != nil {
 			return pack.Layout{}, err
 		}
@@ -71,7 +73,7 @@ func (s *Store) writePack(ctx context.Context, id pack.ID, data []byte, options 
 			ID: id, Size: size, Revision: options.reservation, Encoding: rand.Uint32(),
 			DataCount: uint8(placed.code.dataCount), CellSize: int64(len(cells[0])), Fragments: make([]pack.Fragment, len(cells)),
 		}
-		d := distribution{store: s, layout: &layout, cells: cells, placement: placed, strength: options.strength, failures: failures}
+		d := distribution{store: s, layout: &layout, cells: cells, placement: placed, strength: options.strength, replicas: options.replicas, failures: failures}
 		d.sendFragments(ctx, listIndexes(len(cells)))
 		if d.isSufficient() {
 			s.counters.writtenPacks.Add(1)
@@ -134,9 +136,9 @@ func formatFailures(failures map[topology.NodeID]error) string {
 	return text.String()
 }
 
-var cellBuffers = sync.Pool{New: func() any { return new([]byte) }}
+var cellBuffers freelist.Buffers
 
-// encodePack returns the cells of data. Those that are not part of data lie in buffer.
+// encodePack returns the cells of data. Those that are not part of data lie in a buffer of cellBuffers, which replaces *buffer.
 func (s *Store) encodePack(ctx context.Context, c code, data []byte, buffer *[]byte) ([][]byte, error) {
 	if c.dataCount == 1 { // Every parity cell of such a code equals the data.
 		return slices.Repeat([][]byte{data}, c.getFragmentCount()), nil
@@ -148,7 +150,8 @@ func (s *Store) encodePack(ctx context.Context, c code, data []byte, buffer *[]b
 	cellSize := (len(data) + c.dataCount - 1) / c.dataCount
 	wholeSize := len(data) / cellSize * cellSize
 	bufferSize := c.getFragmentCount()*cellSize - wholeSize
-	*buffer = slices.Grow((*buffer)[:0], bufferSize)[:bufferSize]
+	cellBuffers.Put(*buffer)
+	*buffer = cellBuffers.Get(bufferSize)
 	clear((*buffer)[copy(*buffer, data[wholeSize:]) : c.dataCount*cellSize-wholeSize])
 	cells := slices.AppendSeq(slices.Collect(slices.Chunk(data[:wholeSize], cellSize)), slices.Chunk(*buffer, cellSize))
 

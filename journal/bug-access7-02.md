@@ -15,5 +15,4 @@ The prefix tombstone or, once that is collected, the purge history says whether 
 
 Hashes in the tombstones were rejected: they would outlast the sweep, and the merge would have to visit the rows. Refusing the copy was rejected too: it is an owner's ordinary edit.
 
-**Remainder** ([access7-02-rest](bug-access7-02-rest.md)). The purged values are unknown, so a restated checksum header or size is not recognized, nor is a PutObjectAcl with `versionId=null`. The ACL document of `s3cmd modify` gets 412 if its copy found a private upload.
-If the upload is shared, the document applies as stated, since refusing it would make every such edit fail.
+[access7-02-rest](bug-access7-02-rest.md) extends this to checksum headers, sizes, `versionId=null` and ACL documents.

@@ -12,4 +12,4 @@ drained, and the operator switched back to it. The next attempt published 4 of 4
 **Cause.** [Replaced state](replaced-state.md) is local to the cluster whose merge replaced it. The returning primary had the private ACL all along, so it recorded nothing, and the key was settled.
 
 **Fix.** The grants that the self-copy removed ship with its record. The gateway passes the epoch that was active two minutes ago, and the shard refuses a document without a condition that restates the grants of a reset from that epoch or a later, ended one.
-If the self-copy has not shipped, there is no such record: see [edits7-02](bug-edits7-02.md).
+If the self-copy has not shipped, there is no such record, which [edits7-02](bug-edits7-02.md) covers.

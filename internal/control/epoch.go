@@ -79,6 +79,26 @@ func (c *Configuration) FindEpochAt(date time.Time) (epoch object.Epoch) {
 	return epoch
 }
 
+// FindStaleEpoch returns the first epoch of the primary that was undrained while the other cluster was the primary, at some time after date. It returns zero if there is none.
+func (c *Configuration) FindStaleEpoch(date time.Time) object.Epoch {
+	firstEpoch := c.FindEpochAt(date)
+	if firstEpoch == c.Epoch {
+		return 0
+	}
+	for index, record := range c.Epochs {
+		wasUndrainedAt := func(date time.Time) bool {
+			return record.State == EpochUndrained || record.DrainedAt.After(date) || record.AbandonedAt.After(date)
+		}
+		isStalePeerEpoch := func(later EpochRecord) bool {
+			return later.Epoch >= firstEpoch && topology.GetOwner(later.Epoch) != c.GetPrimary() && wasUndrainedAt(later.ActivatedAt)
+		}
+		if topology.GetOwner(record.Epoch) == c.GetPrimary() && wasUndrainedAt(date) && slices.ContainsFunc(c.Epochs[index+1:], isStalePeerEpoch) {
+			return record.Epoch
+		}
+	}
+	return 0
+}
+
 // ListEpochs returns the activated epochs that are in the given state, in order.
 func (c *Configuration) ListEpochs(state EpochState) []object.Epoch {
 	epochs := []object.Epoch{}

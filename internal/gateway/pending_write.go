@@ -31,8 +31,11 @@ func (write *pendingWrite) isKeySettled() bool {
 func (write *pendingWrite) setVersioning(configuration *control.Configuration, status control.VersioningStatus) {
 	write.ClusterVersion, write.HoldEpoch = configuration.ClusterVersion, configuration.GetHoldEpoch(time.UnixMilli(write.Time))
 	write.MayMissVersioning = write.hasKeyUnits() && !write.hasVersionID && configuration.HasUndrainedSkippedEpoch()
-	if write.edit.IsACLDocument && write.ClusterVersion >= release.VersionSettledKeys {
-		write.WindowEpoch = configuration.FindEpochAt(time.UnixMilli(write.Time).Add(-shard.ReplacedStateWindow))
+	if write.Restated != nil && write.ClusterVersion >= release.VersionSettledKeys {
+		windowStart := time.UnixMilli(write.Time).Add(-shard.ReplacedStateWindow)
+		if write.Restated.StaleEpoch = configuration.FindStaleEpoch(windowStart); write.edit.IsACLDocument {
+			write.WindowEpoch = configuration.FindEpochAt(windowStart)
+		}
 	}
 	switch {
 	case write.Versioning == shard.VersioningExact:

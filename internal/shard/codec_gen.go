@@ -6216,8 +6216,8 @@ func (z ReservePacks) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RestatedState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Version")
@@ -6231,6 +6231,7 @@ func (z *RestatedState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.NamesContent)
 	o = msgp.AppendBool(o, z.NamesCurrentVersion)
 	o = msgp.AppendBool(o, z.IsRestoration)
+	o = msgp.AppendUint32(o, uint32(z.StaleEpoch))
 	return
 }
 
@@ -6283,6 +6284,18 @@ func (z *RestatedState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "StaleEpoch")
+				return
+			}
+			z.StaleEpoch = object.Epoch(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6297,7 +6310,7 @@ func (z *RestatedState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RestatedState) Msgsize() (s int) {
-	s = 1 + z.Version.Msgsize() + z.Source.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Version.Msgsize() + z.Source.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size
 	return
 }
 
@@ -10230,14 +10243,15 @@ func (z queue) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *recentPurges) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendInt64(o, z.Time)
 	o, err = z.LowestVersion.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "LowestVersion")
 		return
 	}
+	o = msgp.AppendUint32(o, uint32(z.Epoch))
 	return
 }
 
@@ -10266,6 +10280,18 @@ func (z *recentPurges) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Epoch")
+				return
+			}
+			z.Epoch = object.Epoch(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -10280,15 +10306,15 @@ func (z *recentPurges) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *recentPurges) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + z.LowestVersion.Msgsize()
+	s = 1 + msgp.Int64Size + z.LowestVersion.Msgsize() + msgp.Uint32Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *replacedState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendInt64(o, z.Time)
 	o = msgp.AppendBool(o, z.HasNewContent)
 	o = msgp.AppendBool(o, z.HasSelfCopy)
@@ -10297,6 +10323,31 @@ func (z *replacedState) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Hashes[za0001].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Hashes", za0001)
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.FollowsPurge)
+	if z.Found == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Found.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Found")
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Revoked)))
+	for za0002 := range z.Revoked {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Revoked[za0002].Version.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Revoked", za0002, "Version")
+			return
+		}
+		o, err = z.Revoked[za0002].Hashes.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Revoked", za0002, "Hashes")
 			return
 		}
 	}
@@ -10361,6 +10412,84 @@ func (z *replacedState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.FollowsPurge, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FollowsPurge")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Found = nil
+		} else {
+			if z.Found == nil {
+				z.Found = new(stateHashes)
+			}
+			bts, err = z.Found.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Found")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Revoked")
+			return
+		}
+		if zb0003 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Revoked) >= int(zb0003) {
+			z.Revoked = (z.Revoked)[:zb0003]
+		} else {
+			z.Revoked = make([]revokedGrants, zb0003)
+		}
+		for za0002 := range z.Revoked {
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Revoked", za0002)
+				return
+			}
+			for zb0004 > 0 {
+				bts, err = z.Revoked[za0002].Version.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Revoked", za0002, "Version")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				bts, err = z.Revoked[za0002].Hashes.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Revoked", za0002, "Hashes")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -10378,6 +10507,16 @@ func (z *replacedState) Msgsize() (s int) {
 	s = 1 + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Hashes {
 		s += z.Hashes[za0001].Msgsize()
+	}
+	s += msgp.BoolSize
+	if z.Found == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Found.Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Revoked {
+		s += 1 + z.Revoked[za0002].Version.Msgsize() + z.Revoked[za0002].Hashes.Msgsize()
 	}
 	return
 }
@@ -10658,6 +10797,67 @@ func (z *retainedCopy) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *revokedGrants) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Version.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Version")
+		return
+	}
+	o, err = z.Hashes.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Hashes")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *revokedGrants) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Version.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Hashes.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Hashes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *revokedGrants) Msgsize() (s int) {
+	s = 1 + z.Version.Msgsize() + z.Hashes.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *session) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -10906,8 +11106,8 @@ func (z *sessionResult) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 29
-	o = append(o, 0xdc, 0x0, 0x1d)
+	// array header, size 31
+	o = append(o, 0xdc, 0x0, 0x1f)
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Version")
@@ -10993,18 +11193,28 @@ func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt64(o, z.CeilingCount)
 	o = msgp.AppendInt64(o, z.LastReplacementTime)
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendInt64(o, z.RecentPurges.Time)
 	o, err = z.RecentPurges.LowestVersion.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "RecentPurges", "LowestVersion")
 		return
 	}
+	o = msgp.AppendUint32(o, uint32(z.RecentPurges.Epoch))
 	o = msgp.AppendUint64(o, z.EarlyEnd)
 	o = msgp.AppendUint64(o, z.CorrectedEnd)
 	o = msgp.AppendBytes(o, z.VersionsSummarizedBelow)
 	o = msgp.AppendUint64(o, z.TrailingCount)
+	o = msgp.AppendUint32(o, uint32(z.WriteClusterVersion))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.BacklogStarts)))
+	for za0004 := range z.BacklogStarts {
+		o, err = z.BacklogStarts[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "BacklogStarts", za0004)
+			return
+		}
+	}
 	return
 }
 
@@ -11423,6 +11633,18 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if zb0012--; zb0012 == 0 {
 				break
 			}
+			{
+				var zb0013 uint32
+				zb0013, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "RecentPurges", "Epoch")
+					return
+				}
+				z.RecentPurges.Epoch = object.Epoch(zb0013)
+			}
+			if zb0012--; zb0012 == 0 {
+				break
+			}
 			for ; zb0012 > 0; zb0012-- {
 				bts, err = msgp.Skip(bts)
 				if err != nil {
@@ -11450,27 +11672,27 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0013 uint32
-		zb0013, bts, err = msgp.ReadBytesHeader(bts)
+		var zb0014 uint32
+		zb0014, bts, err = msgp.ReadBytesHeader(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "VersionsSummarizedBelow")
 			return
 		}
-		if zb0013 > zf88ce922limitArrays {
+		if zb0014 > zf88ce922limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if z.VersionsSummarizedBelow == nil || uint32(cap(z.VersionsSummarizedBelow)) < zb0013 {
-			z.VersionsSummarizedBelow = make([]byte, zb0013)
+		if z.VersionsSummarizedBelow == nil || uint32(cap(z.VersionsSummarizedBelow)) < zb0014 {
+			z.VersionsSummarizedBelow = make([]byte, zb0014)
 		} else {
-			z.VersionsSummarizedBelow = z.VersionsSummarizedBelow[:zb0013]
+			z.VersionsSummarizedBelow = z.VersionsSummarizedBelow[:zb0014]
 		}
-		if uint32(len(bts)) < zb0013 {
+		if uint32(len(bts)) < zb0014 {
 			err = msgp.ErrShortBytes
 			return
 		}
-		copy(z.VersionsSummarizedBelow, bts[:zb0013])
-		bts = bts[zb0013:]
+		copy(z.VersionsSummarizedBelow, bts[:zb0014])
+		bts = bts[zb0014:]
 		if zb0001--; zb0001 == 0 {
 			break
 		}
@@ -11478,6 +11700,43 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if err != nil {
 			err = msgp.WrapError(err, "TrailingCount")
 			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0015 uint32
+			zb0015, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "WriteClusterVersion")
+				return
+			}
+			z.WriteClusterVersion = release.ClusterVersion(zb0015)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0016 uint32
+		zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BacklogStarts")
+			return
+		}
+		if zb0016 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.BacklogStarts) >= int(zb0016) {
+			z.BacklogStarts = (z.BacklogStarts)[:zb0016]
+		} else {
+			z.BacklogStarts = make([]object.Version, zb0016)
+		}
+		for za0004 := range z.BacklogStarts {
+			bts, err = z.BacklogStarts[za0004].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "BacklogStarts", za0004)
+				return
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -11508,7 +11767,10 @@ func (z *state) Msgsize() (s int) {
 	for za0003 := range z.Holds {
 		s += z.Holds[za0003].Msgsize()
 	}
-	s += msgp.Int64Size + msgp.Int64Size + 1 + msgp.Int64Size + z.RecentPurges.LowestVersion.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.VersionsSummarizedBelow) + msgp.Uint64Size
+	s += msgp.Int64Size + msgp.Int64Size + 1 + msgp.Int64Size + z.RecentPurges.LowestVersion.Msgsize() + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.VersionsSummarizedBelow) + msgp.Uint64Size + msgp.Uint32Size + msgp.ArrayHeaderSize
+	for za0004 := range z.BacklogStarts {
+		s += z.BacklogStarts[za0004].Msgsize()
+	}
 	return
 }
 

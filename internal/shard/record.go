@@ -15,7 +15,7 @@ type storedRecord struct {
 	Record        object.Record
 	DirtyPosition uint64         // Of the object's latest entry in the dirty list; 0 if it never had one.
 	IsRetained    bool           // A retained copy may share the content.
-	Replaced      *replacedState // Nil unless a merge on the primary has changed the row. It needs release.VersionSettledKeys.
+	Replaced      *replacedState // Nil unless a merge on the primary has changed the row, or a write has revoked grants. It needs release.VersionSettledKeys.
 }
 
 // recordRow is a record's row as loaded for a read or an update.

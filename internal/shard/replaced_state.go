@@ -29,6 +29,12 @@ type replacedState struct {
 	HasNewContent bool  // One of them brought the row's content.
 	HasSelfCopy   bool  // A self-copy has since added or edited the row.
 	Hashes        []stateHashes
+	// FollowsPurge says that the self-copy has followed a purge, whose replaced state is unknown.
+	FollowsPurge bool
+	// Found has the hashes of the grants that such a copy found, unless a merge has changed the row since.
+	Found *stateHashes
+	// Revoked is independent of the other fields, and outlasts the row's content.
+	Revoked []revokedGrants
 }
 
 // stateHashes identifies the values of one earlier state that a client could restate. The hashes
@@ -61,14 +67,20 @@ func (s *replacedState) addHashes(hashes stateHashes) {
 	}
 }
 
+// hashACL returns the hashes of the grants of record, or the zero value if it is private.
+func hashACL(record *object.Record) stateHashes {
+	owner := record.Content.Owner
+	if !record.ACL.Grants.IsShared(owner) {
+		return stateHashes{}
+	}
+	return stateHashes{Grants: hashGrants(record.ACL.Grants, owner), OwnerGrant: hashGrant(owner, object.PermissionFullControl)}
+}
+
 func hashState(record *object.Record) stateHashes {
-	content := &record.Content
-	hashes := stateHashes{MD5: hashMD5(content)}
+	content, hashes := &record.Content, hashACL(record)
+	hashes.MD5 = hashMD5(content)
 	if !content.IsInline() {
 		hashes.Size = hashSize(content.Size)
-	}
-	if record.ACL.Grants.IsShared(content.Owner) {
-		hashes.Grants, hashes.OwnerGrant = hashGrants(record.ACL.Grants, content.Owner), hashGrant(content.Owner, object.PermissionFullControl)
 	}
 	for _, header := range record.Headers.Values {
 		if object.IsContentHeader(header.Name) {
@@ -158,6 +170,16 @@ func (tx *transaction) loadRowBeforeMerge(row *recordRow) rowBeforeMerge {
 
 // deriveReplacedState returns storedRecord.Replaced for record, which is about to replace row.
 func (tx *transaction) deriveReplacedState(row *recordRow, record *object.Record) (*replacedState, error) {
+	revoked, err := tx.deriveRevokedGrants(row, record)
+	if err != nil {
+		return nil, err
+	}
+	replaced, err := tx.deriveMergedState(row, record)
+	return replaced.withRevoked(revoked), err
+}
+
+// deriveMergedState is deriveReplacedState without replacedState.Revoked.
+func (tx *transaction) deriveMergedState(row *recordRow, record *object.Record) (*replacedState, error) {
 	if tx.mergeTime != 0 && row.key.GetNamespace() == object.NamespacePrefixes {
 		tx.recordMergedPurge(record.Content.Version)
 	}
@@ -186,6 +208,7 @@ func (tx *transaction) deriveReplacedState(row *recordRow, record *object.Record
 	if hasNewContent || !lostValues.isEmpty() {
 		replaced.Time, replaced.HasNewContent = tx.mergeTime, replaced.HasNewContent || hasNewContent
 		replaced.addHashes(lostValues)
+		replaced.Found = nil
 		tx.state.LastReplacementTime = tx.mergeTime
 	}
 	if replaced.Time == 0 {
@@ -270,6 +293,7 @@ func (tx *transaction) loadVersionAt(row *recordRow, key object.Key, position ob
 
 // storeReplacedState requires that row is as loadStored has left it.
 func (tx *transaction) storeReplacedState(row *recordRow, replaced replacedState) {
+	replaced.Revoked = row.Replaced.getRevoked()
 	row.Replaced = &replaced
 	tx.setRow(row.rowKey, &row.storedRecord, row.body)
 }

@@ -21,6 +21,8 @@ type RestatedState struct {
 	// NamesCurrentVersion says that the write has a condition on the key's current version.
 	NamesCurrentVersion bool
 	IsRestoration       bool // It is a self-copy that states no headers.
+	// StaleEpoch, unless zero, is the first epoch of this cluster whose changes the peer may have lacked as the primary within ReplacedStateWindow.
+	StaleEpoch object.Epoch
 }
 
 // GetVersionID returns the version that the request names.
@@ -37,9 +39,13 @@ type recentChanges struct {
 	hasNewContent bool           // The drain has brought the content of target.
 	isCovered     bool           // It has added a version or a delete marker above target.
 	hasSelfCopy   bool           // A self-copy has followed a change.
-	followsPurge  bool           // It has purged the key, and may have brought target afterwards. The purged grants are unknown.
 	time          int64          // Of the latest change, or zero if there is none.
 	replaced      []stateHashes
+	// A purge leaves no hashes, and an unshipped change only those of grants. Any other value that target lacks then counts as replaced.
+	followsPurge     bool // The key was purged before target was uploaded.
+	followsUnshipped bool // A change of this cluster, which the peer has just lacked as the primary, wrote the content or the headers.
+
+	found []*stateHashes // Each replacedState.Found.
 
 	hasRemovedGrants bool // checkRestatedState has limited the grants of the request.
 }
@@ -49,13 +55,16 @@ func (w *Write) getTime() int64 { return cmp.Or(w.leaderClock.Time, w.Time) }
 
 // mayRestateReplacedState reads no row, and reports false in normal operation.
 func (w *Write) mayRestateReplacedState(tx *transaction) bool {
-	return w.Restated != nil && w.ClusterVersion >= release.VersionSettledKeys && isWithinWindow(tx.state.LastReplacementTime, w.getTime())
+	if w.Restated == nil || w.ClusterVersion < release.VersionSettledKeys {
+		return false
+	}
+	return w.Restated.StaleEpoch != 0 || isWithinWindow(tx.state.LastReplacementTime, w.getTime())
 }
 
 // runCheckedOperation is runOperation unless w writes back state that the drain has just replaced.
 func (w *Write) runCheckedOperation(tx *transaction, result *WriteResult) (WriteStatus, error) {
 	now := w.getTime()
-	changes, err := tx.findRecentChanges(w.Key.GetObjectKey(), w.Restated.GetVersionID(), now)
+	changes, err := tx.findRecentChanges(w.Key.GetObjectKey(), w.Restated, now)
 	if err != nil {
 		return 0, err
 	}
@@ -81,49 +90,77 @@ func (w *Write) writesHeaders() bool {
 	return w.Operation == OperationPut || (w.Operation == OperationEdit && w.Registers.Has(object.HeadersRegister))
 }
 
-// findRecentChanges returns the changes that concern a request for version id of the object key.
-func (tx *transaction) findRecentChanges(key object.Key, id object.VersionID, now int64) (changes recentChanges, err error) {
-	rows, err := tx.loadRecentVersions(key, now)
+// findRecentChanges returns the changes that concern the request restated for the object key.
+func (tx *transaction) findRecentChanges(key object.Key, restated *RestatedState, now int64) (changes recentChanges, err error) {
+	hasNewContent := func(row *recordRow) bool {
+		return row.Replaced.selectRecent(now).HasNewContent || tx.state.wasUnshipped(restated.StaleEpoch, row.Record.Content.Version)
+	}
+	rows, err := tx.loadRecentVersions(key, hasNewContent, now)
 	if err != nil || len(rows) == 0 {
 		return changes, err
 	}
+	id := restated.GetVersionID()
+	var purge recentPurge
 	if id == object.CurrentVersionID || id == object.NullVersionID { // Any other ID names one content.
-		if changes.followsPurge, err = tx.followsRecentPurge(key, rows, now); err != nil {
+		if purge, err = tx.findRecentPurge(key, restated.StaleEpoch, now); err != nil {
 			return changes, err
 		}
 	}
-	if changes.followsPurge {
-		changes.time = tx.state.RecentPurges.Time
+	addRow := func(row *recordRow) {
+		changes.addMergedChanges(row, &purge, now)
+		changes.addUnshippedChanges(&tx.state, row, restated.StaleEpoch, now)
 	}
 	if id != object.CurrentVersionID {
 		named := new(recordRow)
-		err = named.load(tx.getView(), key.MakeVersionKey(id))
-		replaced := named.Replaced.selectRecent(now)
-		changes.target, changes.hasNewContent, changes.replaced = &named.Record, replaced.HasNewContent, replaced.Hashes
-		changes.time = max(changes.time, replaced.Time)
-		changes.isCovered = slices.ContainsFunc(rows, func(row *recordRow) bool {
-			return row.Replaced.selectRecent(now).HasNewContent && isAbove(&row.Record, &named.Record)
-		})
-		return changes, err
+		if err := named.load(tx.getView(), key.MakeVersionKey(id)); err != nil {
+			return changes, err
+		}
+		addRow(named)
+		changes.target, changes.hasNewContent = &named.Record, hasNewContent(named) || purge.precedesContent(&named.Record)
+		changes.isCovered = slices.ContainsFunc(rows, func(row *recordRow) bool { return hasNewContent(row) && isAbove(&row.Record, &named.Record) })
+		return changes, nil
 	}
 	changes.target = &rows[0].Record
-	var drained *object.Record // The highest version that the drain has added.
+	var drained *object.Record // The highest version that the drain has added, here or in the peer.
 	for _, row := range rows {
-		replaced := row.Replaced.selectRecent(now)
-		changes.time, changes.hasSelfCopy = max(changes.time, replaced.Time), changes.hasSelfCopy || replaced.HasSelfCopy || len(row.Record.ACL.ResetGrants) > 0
-		changes.replaced = append(changes.replaced, replaced.Hashes...)
-		if drained != nil {
+		if addRow(row); drained != nil {
 			changes.replaced = append(changes.replaced, hashState(&row.Record).subtractState(hashState(drained)))
-		} else if replaced.HasNewContent {
+		} else if hasNewContent(row) {
 			drained = &row.Record
 		}
 	}
 	return changes, nil
 }
 
+// addMergedChanges adds what merges have recently done to row, and purge.
+func (c *recentChanges) addMergedChanges(row *recordRow, purge *recentPurge, now int64) {
+	replaced := row.Replaced.selectRecent(now)
+	c.time, c.replaced = max(c.time, replaced.Time), append(c.replaced, replaced.Hashes...)
+	c.hasSelfCopy = c.hasSelfCopy || replaced.HasSelfCopy || len(row.Record.ACL.ResetGrants) > 0
+	if purge.precedesContent(&row.Record) || (purge.time != 0 && replaced.FollowsPurge) {
+		c.time, c.followsPurge = max(c.time, purge.time), true
+	}
+	if replaced.Found != nil {
+		c.found = append(c.found, replaced.Found)
+	}
+}
+
+// addUnshippedChanges adds the changes of row that were unshipped when an epoch from staleEpoch on ended.
+// The self-copy that precedes an ACL document may have been sent to the peer.
+func (c *recentChanges) addUnshippedChanges(s *state, row *recordRow, staleEpoch object.Epoch, now int64) {
+	if s.wasUnshipped(staleEpoch, row.Record.Content.Version, row.Record.Headers.Version) {
+		c.time, c.hasSelfCopy, c.followsUnshipped = now, true, true
+	}
+	for _, revoked := range row.Replaced.getRevoked() {
+		if s.wasUnshipped(staleEpoch, revoked.Version) {
+			c.time, c.hasSelfCopy, c.replaced = now, true, append(c.replaced, revoked.Hashes)
+		}
+	}
+}
+
 // loadRecentVersions returns the versions of the object key that may have been current within
-// the window, newest first: those that the drain or a self-copy has added, and the next one.
-func (tx *transaction) loadRecentVersions(key object.Key, now int64) (rows []*recordRow, err error) {
+// the window, newest first: those that satisfy hasNewContent or that a self-copy has added, and the next one.
+func (tx *transaction) loadRecentVersions(key object.Key, hasNewContent func(*recordRow) bool, now int64) (rows []*recordRow, err error) {
 	var positions []object.VersionID
 	err = tx.scanNamedVersions(tx.getCursorSource(), key, func(record *object.Record) bool {
 		positions = append(positions, record.GetPosition())
@@ -145,7 +182,7 @@ func (tx *transaction) loadRecentVersions(key object.Key, now int64) (rows []*re
 		rows = append(rows, row)
 		content, replaced := &row.Record.Content, row.Replaced.selectRecent(now)
 		isLocalCopy := content.Version.Epoch == tx.state.Version.Epoch && (content.Source != nil || replaced.HasSelfCopy)
-		if !replaced.HasNewContent && !isLocalCopy {
+		if !hasNewContent(row) && !isLocalCopy {
 			break
 		}
 	}
@@ -164,8 +201,7 @@ func (w *Write) checkRestatedState(requested *object.Record, changes *recentChan
 	namesReplacedNull := restated.GetVersionID() == object.NullVersionID && changes.hasNewContent && !isConditional
 	if isEdit || restated.IsRestoration {
 		isGranting := len(requested.Tags.Values) > 0 || requested.ACL.Grants.IsShared(requested.Content.Owner)
-		isSecondRequest := w.IsACLDocument && changes.hasSelfCopy && !isConditional && changes.isReplacedGrants(requested.ACL.Grants, false)
-		if (namesReplacedNull && isGranting) || isSecondRequest {
+		if (namesReplacedNull && isGranting) || (w.IsACLDocument && !isConditional && changes.isStaleDocument(requested.ACL.Grants)) {
 			return StatusStateReplaced
 		}
 		return StatusApplied
@@ -176,7 +212,7 @@ func (w *Write) checkRestatedState(requested *object.Record, changes *recentChan
 	if !isConditional && (changes.hasReplacedHeader(requested.Headers.Values) || (w.Operation == OperationPut && changes.isReplacedSize(requested.Content.Size))) {
 		return StatusStateReplaced
 	}
-	if changes.isReplacedGrants(requested.ACL.Grants, isConditional) {
+	if changes.isReplacedGrants(requested.ACL.Grants, isConditional) || (!isConditional && changes.mayBePurgedGrants(requested.ACL.Grants)) {
 		w.intersectGrants(&requested.ACL, target)
 		changes.hasRemovedGrants = true
 	}
@@ -203,41 +239,48 @@ func (c *recentChanges) isReplacedGrants(grants object.Grants, namesContent bool
 	if grants.Restates(c.target.ACL.Grants, c.target.Content.Owner) {
 		return false
 	}
-	if c.followsPurge && !namesContent && grants.IsShared(c.target.Content.Owner) {
-		return true
-	}
 	return slices.ContainsFunc(c.replaced, func(hashes stateHashes) bool {
 		return hashes.matchesGrants(grants) && (!namesContent || hashes.MD5 == hashMD5(&c.target.Content))
 	})
 }
 
-// hasReplacedHeader reports whether one of headers described the bytes of a replaced state, and the target lacks it.
+// mayBePurgedGrants reports whether grants add to those of the target, and may be those of a purged object.
+func (c *recentChanges) mayBePurgedGrants(grants object.Grants) bool {
+	return c.followsPurge && !grants.IsSubsetOf(c.target.ACL.Grants, c.target.Content.Owner)
+}
+
+func (c *recentChanges) mayLackHashes() bool { return c.followsPurge || c.followsUnshipped }
+
+// isStaleDocument reports whether an ACL document with grants may be the last request of a header edit that has read a replaced state.
+func (c *recentChanges) isStaleDocument(grants object.Grants) bool {
+	wereFound := slices.ContainsFunc(c.found, func(hashes *stateHashes) bool { return hashes.matchesGrants(grants) })
+	return c.hasSelfCopy && (c.isReplacedGrants(grants, false) || (c.mayBePurgedGrants(grants) && !wereFound))
+}
+
+// hasReplacedHeader reports whether one of headers may have described the bytes of a replaced state, and the target lacks it.
 func (c *recentChanges) hasReplacedHeader(headers []object.Pair) bool {
 	return slices.ContainsFunc(headers, func(header object.Pair) bool {
 		isReplaced := func(hashes stateHashes) bool { return slices.Contains(hashes.ContentHeaders, hashHeader(header)) }
-		return object.IsContentHeader(header.Name) && !slices.Contains(c.target.Headers.Values, header) && slices.ContainsFunc(c.replaced, isReplaced)
+		return object.IsContentHeader(header.Name) && !slices.Contains(c.target.Headers.Values, header) && (c.mayLackHashes() || slices.ContainsFunc(c.replaced, isReplaced))
 	})
 }
 
-// isReplacedSize reports whether a copy of size bytes has cut the target to the size of a replaced content.
+// isReplacedSize reports whether a copy of size bytes may have cut the target to the size of a replaced content.
 func (c *recentChanges) isReplacedSize(size int64) bool {
-	return size < c.target.Content.Size && slices.ContainsFunc(c.replaced, func(hashes stateHashes) bool { return hashes.Size == hashSize(size) })
+	isReplaced := func(hashes stateHashes) bool { return hashes.Size == hashSize(size) }
+	return size < c.target.Content.Size && (c.mayLackHashes() || slices.ContainsFunc(c.replaced, isReplaced))
 }
 
-// mayHaveRestoredGrants reports whether a replaced state may have had the grants of the target.
-func (c *recentChanges) mayHaveRestoredGrants() bool {
-	grants := c.target.ACL.Grants
-	if c.followsPurge && grants.IsShared(c.target.Content.Owner) {
-		return true
-	}
-	return slices.ContainsFunc(c.replaced, func(hashes stateHashes) bool { return hashes.matchesGrants(grants) })
+// hasRestoredGrants reports whether a replaced state had the grants of the target.
+func (c *recentChanges) hasRestoredGrants() bool {
+	return slices.ContainsFunc(c.replaced, func(hashes stateHashes) bool { return hashes.matchesGrants(c.target.ACL.Grants) })
 }
 
 // recordSelfCopy marks the current version of the object key, which a self-copy has just added or edited after changes.
 // It does not if the copy found grants that had been replaced and restored, because its client may then have read them again.
-// A copy that has lost grants is always marked, so that its repetition loses them too.
+// A copy that has lost grants is always marked, so that its repetition loses them too. So is one after a purge.
 func (tx *transaction) recordSelfCopy(key object.Key, changes *recentChanges, now int64) error {
-	if changes.time == 0 || (!changes.hasRemovedGrants && changes.mayHaveRestoredGrants()) {
+	if changes.time == 0 || (!changes.hasRemovedGrants && !changes.followsPurge && changes.hasRestoredGrants()) {
 		return nil
 	}
 	var row recordRow
@@ -252,6 +295,14 @@ func (tx *transaction) recordSelfCopy(key object.Key, changes *recentChanges, no
 		}
 	}
 	replaced.HasSelfCopy = true
+	if changes.followsPurge {
+		replaced.Time, replaced.FollowsPurge = changes.time, true
+		if found := hashACL(changes.target); !found.isEmpty() {
+			replaced.Found = &found
+		} else if len(changes.found) > 0 { // The copy is a repetition.
+			replaced.Found = changes.found[0]
+		}
+	}
 	tx.storeReplacedState(&row, replaced)
 	return nil
 }

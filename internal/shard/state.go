@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -61,6 +62,9 @@ type state struct {
 	// TrailingCount is a lower bound of the entries that were added to the dirty list after its last correction.
 	TrailingCount uint64
 
+	WriteClusterVersion release.ClusterVersion // The highest of any Write, or zero below release.VersionSettledKeys.
+	BacklogStarts       []object.Version       // See recordBacklogStart. It is replaced, never modified.
+
 	prefixes prefixSummary `msg:"-"` // It rarely changes, so it has a row of its own.
 }
 
@@ -81,6 +85,7 @@ func (s *state) clone() *state {
 func (s *state) observeEpochAndRevision(epoch object.Epoch, revision uint64) {
 	if epoch > s.Version.Epoch {
 		s.Dates.endEpoch(s.Version.Epoch)
+		s.recordBacklogStart()
 		s.Version = object.Version{Epoch: epoch}
 	}
 	s.Revision = max(s.Revision, revision)

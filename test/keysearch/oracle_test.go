@@ -95,8 +95,9 @@ type committedWrite struct {
 	mayHaveVersions, mayBeUnsettled bool
 	derivesTarget                   bool // It is an edit in a strict, versioned bucket.
 	// reset is the self-copy that made a shared object private, if this write is that copy, repeats it, or restates the grants that it removed.
-	reset       *committedWrite
-	losesGrants bool // See describeCommittedCopy.
+	reset              *committedWrite
+	hasFoundStrictEdit bool // The found ACL is that of a write of this epoch with derivesTarget, which found the same version.
+	losesGrants        bool // See describeCommittedCopy.
 }
 
 type singleStore struct {
@@ -292,9 +293,10 @@ func (s *singleStore) restrictVersions(first, end int, w *committedWrite) {
 }
 
 // setsACL holds an exception: a self-copy that restates the grants which it found does not grant them again.
-// Nor does one that restates those which the drain has just replaced.
+// Nor does one that restates those which the drain has just replaced. It does if a strict edit of its epoch gave them.
 func (w *committedWrite) setsACL() bool {
-	return w.action == actionSetACL || (w.action == actionCopy && !w.losesGrants && (w.acl == aclPrivate || w.acl != w.found.acl))
+	adoptsGrants := w.hasFoundStrictEdit && w.addedID.Source != object.Version{}
+	return w.action == actionSetACL || (w.action == actionCopy && !w.losesGrants && (w.acl == aclPrivate || w.acl != w.found.acl || adoptsGrants))
 }
 
 // hasSameACL reports whether v, a version in the oracle, still has the ACL of found, which a cluster showed.

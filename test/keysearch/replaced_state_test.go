@@ -54,18 +54,29 @@ func (c *checker) mayRestateReplacedGrants(w *committedWrite) bool {
 	mayHideMerge := replaced.hasReceived && slices.ContainsFunc(c.writes, func(other *committedWrite) bool {
 		return other.site == w.site && other.reset == other && other.found.acl == w.acl
 	})
-	matchesReplacedGrants := (replaced.hasMerged || mayHideMerge) && replaced.wasShown[w.acl]
+	matchesReplacedGrants := (replaced.hasMerged || mayHideMerge || c.followsOwnBacklog(w)) && replaced.wasShown[w.acl]
 	return (matchesReplacedGrants || c.mayFollowDrainedPurge(w)) && w.acl != aclPrivate && w.acl != w.found.acl
 }
 
+// mayBeOwnBacklog reports whether other is a write of an earlier epoch of the cluster of w that the peer may have lacked as the primary.
+func (c *checker) mayBeOwnBacklog(w, other *committedWrite) bool {
+	return other.site == w.site && other.epoch < w.epoch && other.label > c.cuts[0]
+}
+
+func (c *checker) followsOwnBacklog(w *committedWrite) bool {
+	return slices.ContainsFunc(c.writes, func(other *committedWrite) bool { return c.mayBeOwnBacklog(w, other) })
+}
+
 // mayFollowDrainedPurge reports whether w, which has no condition, has found an upload of an earlier epoch
-// that follows a purge of the other cluster. Any grants then count as replaced.
+// that follows a purge which a primary has lacked. Any grants then count as replaced.
 func (c *checker) mayFollowDrainedPurge(w *committedWrite) bool {
-	if w.isBound || w.found.body == 0 || !c.replaced[w.site].hasReceived {
+	if w.isBound || w.found.body == 0 {
 		return false
 	}
-	isPeerPurge := func(other *committedWrite) bool { return other.action == actionPurge && other.site != w.site }
-	return c.writes[w.found.body-1].epoch < w.epoch && slices.ContainsFunc(c.writes[:w.found.body], isPeerPurge)
+	isRecentPurge := func(other *committedWrite) bool {
+		return other.action == actionPurge && ((other.site != w.site && c.replaced[w.site].hasReceived) || c.mayBeOwnBacklog(w, other))
+	}
+	return c.writes[w.found.body-1].epoch < w.epoch && slices.ContainsFunc(c.writes[:w.found.body], isRecentPurge)
 }
 
 // mayRefuseReplacedGrants reports whether w may get 412 although it has no condition.
@@ -76,7 +87,13 @@ func (c *checker) mayRefuseReplacedGrants(w *committedWrite) bool {
 		return false
 	case w.namedID == object.NullVersionID:
 		isGranting := w.action == actionSetTags || (w.action == actionSetACL && w.acl != aclPrivate)
-		return isGranting && !w.isBound && w.found.body != 0 && c.writes[w.found.body-1].site != w.site && c.replaced[w.site].hasMerged
+		if !isGranting || w.isBound || w.found.body == 0 {
+			return false
+		}
+		upload := c.writes[w.found.body-1]
+		return (upload.site != w.site && c.replaced[w.site].hasMerged) || c.mayBeOwnBacklog(w, upload)
+	case w.isDocument && w.acl&^w.found.acl != 0 && (c.mayFollowDrainedPurge(w) || (c.followsOwnBacklog(w) && c.replaced[w.site].wasShown[w.acl])):
+		return true
 	}
 	// The merge changes nothing that a cluster shows if the copy has already made the object private.
 	followsCopy := hasWrite(func(other *committedWrite) bool { return other.action == actionCopy }) // A failover may separate the two.

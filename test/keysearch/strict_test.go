@@ -1,11 +1,8 @@
 package keysearch
 
 import (
-	"fmt"
 	"testing"
 	"testing/synctest"
-
-	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 )
 
 // The merge changes only the ACL beneath the derived edit, so the last step restates no replaced grant.
@@ -19,12 +16,12 @@ func TestMergeBeneathADerivedEditReplacesNoShownGrant(t *testing.T) {
 }
 
 func TestSelfCopyKeepsAGrantThatAStrictEditGaveItsSibling(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := parseCandidate("enable put-private | strict-set-guest failover collect collect copy-public failover strict-set-public copy-public")
-		var violation error
-		if found := startDeployment(t).runHistory(c.setup, c.steps, false).violation; found != nil {
-			violation = fmt.Errorf("%q violates %s: %s", c, found.property, found.detail)
-		}
-		knownbug.ExpectFailure(t, "strict7-03-sibling", violation)
-	})
+	for _, edits := range []string{"strict-set-public", "strict-set-public strict-set-public", "strict-set-private strict-set-public", "set-private@1 strict-set-public"} {
+		synctest.Test(t, func(t *testing.T) {
+			c := parseCandidate("enable put-private | strict-set-guest failover collect collect copy-public failover " + edits + " copy-public")
+			if found := startDeployment(t).runHistory(c.setup, c.steps, false).violation; found != nil {
+				t.Errorf("%q violates %s: %s", c, found.property, found.detail)
+			}
+		})
+	}
 }

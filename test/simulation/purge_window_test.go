@@ -4,9 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"testing"
-	"time"
 
-	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/tools/s3client"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -27,20 +25,7 @@ func TestSelfCopySharesAnUploadThatFollowsADrainedPurge(t *testing.T) {
 				require.Value(f.operator.Switchover(f.t.Context(), topology.ClusterB))
 				f.sendPut("album/photo", "", nil, publicACLHeader,
 					s3client.Header{Name: "x-amz-copy-source", Value: "simulation/album/photo"}, s3client.Header{Name: "x-amz-metadata-directive", Value: "REPLACE"})
-				if !hasPurge {
-					f.requireReplicatedStatus("album/photo", http.StatusOK)
-					return
-				}
-				time.Sleep(5 * time.Second)
-				client := require.Value(s3client.New(f.config.GetEndpoints(topology.ClusterB)[0], f.otherUser.client))
-				defer client.CloseIdleConnections()
-				var response s3client.Response
-				require.NoError(f.t, client.Do(&s3client.Request{Method: http.MethodGet, Bucket: "simulation", Key: "album/photo"}, &response))
-				var violation error
-				if status := response.Header.StatusCode(); status != http.StatusOK {
-					violation = fmt.Errorf("another user's read after a self-copy with public-read has status %d, expected 200", status)
-				}
-				knownbug.ExpectFailure(f.t, "record7-01", violation)
+				f.requireReplicatedStatus("album/photo", http.StatusOK)
 			})
 		})
 	}

@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"testing"
 
-	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/tools/s3client"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -60,15 +59,10 @@ func TestWriteDoesNotRestateTheStateOfAPurgedObject(t *testing.T) {
 						f.sendPut(key, "", []byte("unshipped"), s3client.Header{Name: "x-amz-grant-read", Value: "id=" + string(granteeID)}, s3client.Header{Name: checksumName, Value: "unshipped"})
 					}
 				})
-				f.requirePreconditionFailure(buildRequest(f, "overwritten", staleACL))
-				require.NoError(f.t, f.checkReadIsDenied("overwritten"))
-
-				status := f.getStatusOnClusterB(buildRequest(f, "purged", staleACL))
-				violation := f.checkReadIsDenied("purged")
-				if checksum := f.readHeader(topology.ClusterB, "purged", checksumName); checksum == staleChecksum.Value {
-					violation = fmt.Errorf("the write has status %d and gives the drained upload the purged object's %s, expected 412", status, checksumName)
+				for _, key := range keys {
+					f.requirePreconditionFailure(buildRequest(f, key, staleACL))
+					require.NoError(f.t, f.checkReadIsDenied(key))
 				}
-				knownbug.ExpectFailure(f.t, "access7-02-rest", violation)
 			})
 		})
 	}

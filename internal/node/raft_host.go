@@ -102,6 +102,9 @@ func (n *Node) validateCommand(id multiraft.GroupID, data []byte) error {
 	if id.IsControl() {
 		return nil
 	}
+	if group := n.host.GetGroup(id); group != nil {
+		return group.GetStateMachine().(*shard.Shard).PrepareCommand(data, n.getClusterVersion())
+	}
 	return shard.ValidateCommand(data, n.getClusterVersion())
 }
 

@@ -278,8 +278,11 @@ func (m *Merge) changesCeiling(s *Shard, source cursorSource, unit Unit, effects
 
 // EvaluateSingleOffer is EvaluateOffer for an offer outside a unit. It also reports whether that needs a log write, if only for the ceiling of its object.
 func (s *Shard) EvaluateSingleOffer(merge *Merge, offer *Offer) (effect OfferEffect, needsWrite bool, err error) {
-	var row recordRow
-	effect, _, err = merge.evaluateOffer(s.getView(), s.HoldsEpoch(), &row, offer)
+	buffers := evaluationPool.Get().(*evaluationBuffers)
+	defer evaluationPool.Put(buffers)
+	row := &buffers.row
+	effect, _, err = merge.evaluateOffer(buffers.openView(s), s.HoldsEpoch(), row, offer)
+	effect.shown = nil // It may share the memory of row.
 	if err != nil || effect.Outcome.IsSettled() {
 		return effect, effect.Changed != 0, err
 	}

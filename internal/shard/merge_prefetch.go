@@ -1,6 +1,28 @@
 package shard
 
-import "github.com/epochstore/epochstore/internal/object"
+import (
+	"sync"
+
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/storage/rowstore"
+)
+
+//msgp:ignore evaluationBuffers
+
+// evaluationBuffers is the memory with which a leader evaluates one offer.
+type evaluationBuffers struct {
+	row  recordRow
+	rows rowstore.BufferedReader
+}
+
+var evaluationPool = sync.Pool{New: func() any { return new(evaluationBuffers) }}
+
+// openView is Shard.getView with rows that are valid until the next Get, as those of a batch are.
+func (b *evaluationBuffers) openView(s *Shard) view {
+	source := s.getView()
+	b.rows.Table, source.rows = s.table.Load(), &b.rows
+	return source
+}
 
 // makeRowKeys returns the key of the record of each offer, and then that of the summary of each object with an offered version.
 func (m *Merge) makeRowKeys() [][]byte {
@@ -41,11 +63,5 @@ func (s *Shard) SetHints(merge *Merge) (err error) {
 
 // loadRows loads the records of the offers into memory: from Hints where those are current, and otherwise with concurrent reads.
 func (m *Merge) loadRows(tx *transaction) error {
-	rowKeys := m.makeRowKeys()
-	if len(m.Hints) > 0 {
-		if err := tx.batch.AddHints(rowKeys, m.Hints); err != nil {
-			return err
-		}
-	}
-	return tx.table.Load().Prefetch(rowKeys)
+	return tx.batch.LoadRows(m.makeRowKeys(), m.Hints)
 }

@@ -20,11 +20,24 @@ var validationDecoders = sync.Pool{New: func() any { return new(commandDecoder) 
 // ValidateCommand returns an error unless every replica can apply data under the given cluster
 // version. It must precede each proposal, because a replica cannot skip a committed command.
 func ValidateCommand(data []byte, version release.ClusterVersion) error {
+	return validateCommand(data, version, func(object.Key) {})
+}
+
+// PrepareCommand is ValidateCommand that also starts to read the record of a Write. That read then overlaps
+// the command's replication, and the apply loop, in which all writes of the shard wait, finds it in the page cache.
+func (s *Shard) PrepareCommand(data []byte, version release.ClusterVersion) error {
+	return validateCommand(data, version, func(key object.Key) { s.table.Load().StartRead(makeRecordKey(key)) })
+}
+
+func validateCommand(data []byte, version release.ClusterVersion, observeWrite func(object.Key)) error {
 	decoder := validationDecoders.Get().(*commandDecoder)
 	defer validationDecoders.Put(decoder)
 	command, bodies, err := decoder.decode(data)
 	if err != nil {
 		return err
+	}
+	if write, isWrite := command.(*Write); isWrite {
+		observeWrite(write.Key)
 	}
 	if validated, ok := command.(validatedCommand); ok {
 		if err := validated.validate(int64(len(bodies))); err != nil {

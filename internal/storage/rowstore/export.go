@@ -1,7 +1,6 @@
 package rowstore
 
 import (
-	"bytes"
 	"errors"
 	"sync"
 
@@ -96,10 +95,13 @@ func (e exportSource) ScanRows(startKey []byte, visit func(snapshot.Row) bool) e
 	s := e.table.store
 	return s.options.Scheduler.RunSlice(scheduler.WithClass(s.lifetime, scheduler.ClassRepair), func() error {
 		return scanRows(e.snapshot, startKey, nil, func(key []byte, row Row) bool {
-			return visit(describeRow(bytes.Clone(key), Row{Value: bytes.Clone(row.Value), Body: row.Body}))
+			return visit(describeRow(key, row))
 		})
 	})
 }
+
+// EstimateRowCount implements snapshot.Source.
+func (e exportSource) EstimateRowCount() int64 { return e.table.active.Load().EstimateKeyCount() }
 
 // ReadBody implements snapshot.Source.
 func (e exportSource) ReadBody(key []byte) ([]byte, error) {

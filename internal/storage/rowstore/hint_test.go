@@ -29,7 +29,7 @@ func TestHintsReplaceEveryReadExceptThatOfABodyInTheLog(t *testing.T) {
 	hints, follower := require.Value(fillReplica("leader").table.ReadHints(keys)), fillReplica("follower")
 	batch := openBatch(follower, 3)
 	defer batch.Abort()
-	require.NoError(t, batch.AddHints(keys, hints))
+	require.NoError(t, batch.LoadRows(keys, hints))
 	for index, expected := range []string{"", "follower", "leader"} {
 		if row, _, err := batch.Get(keys[index]); err != nil || string(row.Value) != expected {
 			t.Errorf("Get(%q) = %q, %v; expected %q", keys[index], row.Value, err, expected)

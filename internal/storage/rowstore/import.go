@@ -25,6 +25,7 @@ type Import struct {
 	table        *Table
 	tree         *writeback.Tree
 	absentBodies bodystore.LostSet[Body] // Those that the export could not supply.
+	bulk         *bulkImport             // Nil unless the rows are being loaded in bulk.
 }
 
 // Import copies an export into the table's staging tree, superseding any other
@@ -39,7 +40,7 @@ func (t *Table) Import(ctx context.Context, call snapshot.Caller) (*Import, erro
 	}
 	t.currentImport = i
 	t.unlock()
-	if err := snapshot.Pull(ctx, call, i); err != nil {
+	if err := errors.Join(snapshot.Pull(ctx, call, i), i.closeBulk()); err != nil {
 		i.Abort()
 		return nil, fmt.Errorf("import table %d: %w", t.id, err)
 	}
@@ -57,6 +58,9 @@ func (i *Import) newBatch() *Batch {
 
 // StageRows implements snapshot.Target.
 func (i *Import) StageRows(rows []snapshot.Row, startKey, nextKey []byte) ([]snapshot.Row, error) {
+	if i.bulk != nil {
+		return i.loadRows(rows, nextKey == nil)
+	}
 	batch := i.newBatch()
 	missing, err := i.replaceStagedRows(batch, rows, startKey, nextKey)
 	batch.recordError(err)
@@ -67,36 +71,67 @@ func (i *Import) replaceStagedRows(batch *Batch, rows []snapshot.Row, startKey, 
 	if batch.err != nil {
 		return nil, batch.err
 	}
-	active, err := i.table.NewIterator(startKey, nextKey)
-	if err != nil {
-		return nil, err
-	}
-	stagedBodies := make([]Body, len(rows))
+	stagedBodies, isUnchanged := make([]Body, len(rows)), make([]bool, len(rows))
 	err = scanRows(i.tree, startKey, nextKey, func(key []byte, staged Row) bool {
 		index, found := slices.BinarySearchFunc(rows, key, func(row snapshot.Row, key []byte) int { return bytes.Compare(row.Key, key) })
 		if found && i.table.store.matchesDescription(staged, &rows[index]) {
 			stagedBodies[index] = staged.Body
+			isUnchanged[index] = rows[index].BodyLength == 0 && staged.Body == getPackedBody(&rows[index])
 		} else {
 			batch.Delete(key)
 		}
 		return true
 	})
+	var unstaged []snapshot.Row
 	for index, row := range rows {
-		body := stagedBodies[index]
-		if row.Packed != nil {
-			body = NewPackedBody(*row.Packed)
+		switch {
+		case isUnchanged[index]:
+		case row.BodyLength == 0:
+			batch.Set(row.Key, row.Value, getPackedBody(&row))
+		case stagedBodies[index].IsEmpty():
+			unstaged = append(unstaged, row)
+		default:
+			i.reuseBody(batch, &row, stagedBodies[index])
 		}
-		if row.BodyLength > 0 && body.IsEmpty() {
-			if !active.SeekGE(row.Key) || !bytes.Equal(active.Key(), row.Key) || !i.table.store.matchesDescription(active.Row(), &row) {
-				missing = append(missing, row)
-				continue
-			}
-			body = active.Row().Body
-		}
-		batch.Set(row.Key, row.Value, body)
-		i.table.store.counters.reusedBodyBytes.Add(uint64(row.BodyLength))
 	}
-	return missing, errors.Join(err, active.Close())
+	if err != nil {
+		return nil, err
+	}
+	return i.reuseActiveBodies(batch, unstaged)
+}
+
+// getPackedBody returns the body of row if that is in a pack, and otherwise the zero Body.
+func getPackedBody(row *snapshot.Row) Body {
+	if row.Packed == nil {
+		return Body{}
+	}
+	return NewPackedBody(*row.Packed)
+}
+
+func (i *Import) reuseBody(batch *Batch, row *snapshot.Row, body Body) {
+	batch.Set(row.Key, row.Value, body)
+	i.table.store.counters.reusedBodyBytes.Add(uint64(row.BodyLength))
+}
+
+// reuseActiveBodies stages those of rows whose body the table already has in the log, and returns the others.
+func (i *Import) reuseActiveBodies(batch *Batch, rows []snapshot.Row) (missing []snapshot.Row, err error) {
+	keys, bodies := make([][]byte, len(rows)), make([]Body, len(rows))
+	for index := range rows {
+		keys[index] = rows[index].Key
+	}
+	err = i.table.GetMany(keys, func(index int, active Row) {
+		if i.table.store.matchesDescription(active, &rows[index]) {
+			bodies[index] = active.Body
+		}
+	})
+	for index, row := range rows {
+		if bodies[index].IsEmpty() {
+			missing = append(missing, row)
+		} else {
+			i.reuseBody(batch, &row, bodies[index])
+		}
+	}
+	return missing, err
 }
 
 // mayUseReserve reports whether the import may continue on a full disk. Any may use the part of the reserve that uploads

@@ -114,8 +114,8 @@ func (z *Row) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Rows)))
 	for za0001 := range z.Rows {
 		o, err = z.Rows[za0001].MarshalMsg(o)
@@ -129,6 +129,7 @@ func (z *reply) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0002 := range z.Bodies {
 		o = msgp.AppendBytes(o, z.Bodies[za0002])
 	}
+	o = msgp.AppendInt64(o, z.RowCount)
 	return
 }
 
@@ -191,6 +192,14 @@ func (z *reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RowCount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RowCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -213,6 +222,7 @@ func (z *reply) Msgsize() (s int) {
 	for za0002 := range z.Bodies {
 		s += msgp.BytesPrefixSize + len(z.Bodies[za0002])
 	}
+	s += msgp.Int64Size
 	return
 }
 

@@ -39,4 +39,6 @@ type reply struct {
 	Rows    []Row
 	HasMore bool
 	Bodies  [][]byte // Empty for a body that is lost.
+	// RowCount is an estimate for the whole table, in a reply with a page. An earlier release leaves it zero.
+	RowCount int64
 }

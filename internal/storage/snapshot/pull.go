@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,8 +25,10 @@ type Caller func(ctx context.Context, request []byte) ([]byte, error)
 
 // Target receives a table.
 type Target interface {
+	// Prepare precedes the first StageRows. rowCount is an estimate, or zero.
+	Prepare(ctx context.Context, rowCount int64) error
 	// StageRows replaces the rows in [startKey, nextKey) by those of rows that need
-	// no transfer, and returns the others. nextKey is nil for the last page.
+	// no transfer, and returns the others, at the latest with the last page. nextKey is nil for the last page.
 	StageRows(rows []Row, startKey, nextKey []byte) (missing []Row, err error)
 	// CheckSpace returns an error if there is no room for further bodies.
 	CheckSpace() error
@@ -33,12 +36,31 @@ type Target interface {
 	StageBodies(rows []Row, bodies [][]byte) error
 }
 
-// Pull copies a whole table to target.
-func Pull(ctx context.Context, call Caller, target Target) (err error) {
-	for startKey := []byte{}; startKey != nil && err == nil; {
-		startKey, err = pullPage(ctx, call, target, startKey)
+// page is the rows in [startKey, nextKey). nextKey is nil for the last page.
+type page struct {
+	reply
+	startKey, nextKey []byte
+}
+
+// Pull copies a whole table to target. It fetches each page while it stages the previous one.
+func Pull(ctx context.Context, call Caller, target Target) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var fetchError, stageError error
+	pages := make(chan page)
+	go func() {
+		defer close(pages)
+		fetchError = fetchPages(ctx, call, pages)
+	}()
+	for next := range pages {
+		if stageError == nil {
+			stageError = stagePage(ctx, call, target, &next)
+		}
+		if stageError != nil {
+			cancel()
+		}
 	}
-	return err
+	return cmp.Or(stageError, fetchError)
 }
 
 func (call Caller) sendRequest(ctx context.Context, input *request) (output reply, err error) {
@@ -49,22 +71,38 @@ func (call Caller) sendRequest(ctx context.Context, input *request) (output repl
 	return output, err
 }
 
-// pullPage copies the rows from startKey onwards that fit in one reply, and
-// returns the next page's start, or nil after the last page.
-func pullPage(ctx context.Context, call Caller, target Target, startKey []byte) (nextKey []byte, err error) {
-	page, err := call.sendRequest(ctx, &request{StartKey: startKey})
-	if err != nil {
-		return nil, err
-	}
-	if page.HasMore {
-		if len(page.Rows) == 0 {
-			return nil, errors.New("the snapshot returned an empty page before its end")
+func fetchPages(ctx context.Context, call Caller, pages chan<- page) (err error) {
+	for startKey := []byte{}; startKey != nil; {
+		next := page{startKey: startKey}
+		if next.reply, err = call.sendRequest(ctx, &request{StartKey: startKey}); err != nil {
+			return err
 		}
-		nextKey = append(bytes.Clone(page.Rows[len(page.Rows)-1].Key), 0)
+		if next.HasMore {
+			if len(next.Rows) == 0 {
+				return errors.New("the snapshot returned an empty page before its end")
+			}
+			next.nextKey = append(bytes.Clone(next.Rows[len(next.Rows)-1].Key), 0)
+		}
+		select {
+		case pages <- next:
+			startKey = next.nextKey
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	}
-	missing, err := target.StageRows(page.Rows, startKey, nextKey)
+	return nil
+}
+
+// stagePage passes the rows of current to target, and then the bodies that it lacks.
+func stagePage(ctx context.Context, call Caller, target Target, current *page) error {
+	if len(current.startKey) == 0 {
+		if err := target.Prepare(ctx, current.RowCount); err != nil {
+			return err
+		}
+	}
+	missing, err := target.StageRows(current.Rows, current.startKey, current.nextKey)
 	if err != nil {
-		return nil, err
+		return err
 	}
 
 	group, ctx := errgroup.WithContext(ctx)
@@ -79,9 +117,9 @@ func pullPage(ctx context.Context, call Caller, target Target, startKey []byte) 
 		group.Go(func() error { return pullBodies(ctx, call, target, rows) })
 	}
 	if err := group.Wait(); err != nil || len(missing) == 0 {
-		return nextKey, err
+		return err
 	}
-	return nil, ctx.Err()
+	return ctx.Err()
 }
 
 func pullBodies(ctx context.Context, call Caller, target Target, rows []Row) error {

@@ -9,7 +9,8 @@ type Batch struct {
 	view       *view    // Nil if the tree is closed.
 	last       position // Of the latest write, committed or not.
 	startBytes int64
-	logIndex   uint64 // Zero unless SetLogIndex was called.
+	hints      *hintSet // Nil unless StartHints returned true.
+	logIndex   uint64   // Zero unless SetLogIndex was called.
 	err        error
 }
 
@@ -30,7 +31,7 @@ func (b *Batch) Get(key []byte, buffer *[]byte) (value []byte, found bool, err e
 	if b.err != nil {
 		return nil, false, b.err
 	}
-	return b.tree.getInView(b.view, b.last, key, buffer)
+	return b.tree.getInView(b.view, b.last, b.hints, key, buffer)
 }
 
 // NewIterator is like Tree.NewIterator, but also sees the batch's writes so far.

@@ -83,6 +83,9 @@ func (f *keyFilter) addHash(hash uint64) bool {
 	return true
 }
 
+// EstimateKeyCount returns about the number of flushed keys. It overstates them if many were deleted since the filter was built.
+func (t *Tree) EstimateKeyCount() int64 { return t.filter.Load().keyCount.Load() }
+
 // isRebuildDue reports whether the filter is full.
 func (f *keyFilter) isRebuildDue() bool {
 	return f.keyCount.Load() > int64(len(f.words))*filterKeysPerWord

@@ -1,11 +1,14 @@
 package writeback
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 )
 
@@ -17,7 +20,7 @@ func isLoadFile(name string) bool { return strings.HasPrefix(name, loadFilePrefi
 // Loader fills a new tree with sorted rows. It writes each row once, into an sstable of the lowest level
 // that has room for it, and bypasses the memtables and the row cache. It is not safe for concurrent use.
 //
-// Until Close, the tree may be read only by iterators, and batches may write only keys that the loader is not given.
+// Until Close, batches and lookups may use only keys that the loader is not given.
 // A crash keeps any prefix of the loaded rows.
 type Loader struct {
 	tree   *Tree
@@ -35,9 +38,8 @@ func (t *Tree) NewLoader(ctx context.Context, expectedKeyCount int64) (*Loader, 
 	t.nextFilter = l.filter
 	t.filter.Store(newSaturatedKeyFilter(expectedKeyCount))
 	<-s.flushLock
-	// The flush precedes any row that the stored filter would lack. The compaction splits the sstables that span the tree's range.
-	err := s.FlushUrgently()
-	if err == nil {
+	err := s.FlushUrgently() // It precedes any row that the stored filter would lack.
+	if err == nil && s.isSpannedBelowLevel0(t.generation.makeKey(kindRow, nil)) {
 		s.manualCompactionCount.Add(1)
 		defer s.manualCompactionCount.Add(-1)
 		err = s.database.Compact(ctx, t.generation.makeKey(kindRow, nil), t.generation.makeKey(kindLimit, nil), false)
@@ -46,6 +48,15 @@ func (t *Tree) NewLoader(ctx context.Context, expectedKeyCount int64) (*Loader, 
 		return nil, errors.Join(err, l.Close())
 	}
 	return l, nil
+}
+
+// isSpannedBelowLevel0 reports whether the bounds of an sstable keep loaded rows from the Pebble key on out of its level. A compaction splits it.
+// That is so for the first flush of a store, and for the compactions of earlier releases.
+func (s *Store) isSpannedBelowLevel0(key []byte) bool {
+	levels, err := s.database.SSTables()
+	return err == nil && slices.ContainsFunc(slices.Concat(levels[1:]...), func(table pebble.SSTableInfo) bool {
+		return bytes.Compare(table.Smallest.UserKey, key) <= 0 && bytes.Compare(key, table.Largest.UserKey) < 0
+	})
 }
 
 // AddRow adds a row whose key exceeds those since the last Commit.

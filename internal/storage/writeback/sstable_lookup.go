@@ -55,7 +55,7 @@ func (s *Store) visitFlushed(pending []keyLookup, visit func(keyLookup, entry)) 
 func (s *sstableSet) locateBlocks(pending []keyLookup, visit func(keyLookup, entry)) ([]keyLookup, error) {
 	located := pending[:0]
 	for _, lookup := range pending {
-		switch found, err := s.locateBlock(&lookup); {
+		switch found, err := s.locateBlock(&lookup, (*sstableReader).loadBlockIndex); {
 		case err != nil:
 			return nil, err
 		case found:
@@ -69,7 +69,7 @@ func (s *sstableSet) locateBlocks(pending []keyLookup, visit func(keyLookup, ent
 }
 
 // locateBlock advances lookup to the next block that may have its key.
-func (s *sstableSet) locateBlock(lookup *keyLookup) (found bool, err error) {
+func (s *sstableSet) locateBlock(lookup *keyLookup, getIndex func(*sstableReader) (*blockIndex, error)) (found bool, err error) {
 	for ; lookup.runIndex < len(s.runs); lookup.runIndex++ {
 		run := s.runs[lookup.runIndex]
 		// An upper bound can be exclusive, and then equals the next sstable's lower bound.
@@ -77,8 +77,8 @@ func (s *sstableSet) locateBlock(lookup *keyLookup) (found bool, err error) {
 		if !table.mayContain(lookup.key) {
 			continue
 		}
-		blocks, err := table.loadBlockIndex()
-		if err != nil {
+		blocks, err := getIndex(table)
+		if blocks == nil {
 			return false, err
 		}
 		if handle, found := blocks.findBlock(lookup.key); found {
@@ -93,7 +93,24 @@ func (s *sstableSet) locateBlock(lookup *keyLookup) (found bool, err error) {
 func startBlockReads(located []keyLookup) {
 	for index := 1; index < len(located); index++ {
 		if location := located[index].block; location != located[index-1].block {
-			_ = location.table.file.Prefetch(int64(location.handle.Offset), int64(location.handle.Length+block.TrailerLen)) // The read reports any error.
+			location.startRead()
+		}
+	}
+}
+
+// startRead ignores errors, which the later read reports.
+func (l blockLocation) startRead() {
+	_ = l.table.file.Prefetch(int64(l.handle.Offset), int64(l.handle.Length+block.TrailerLen))
+}
+
+// startRead is blockLocation.startRead for the first block that may have a Pebble key, if the index of that block is in memory.
+func (s *Store) startRead(key []byte) {
+	if set := s.sstables.startLookup(); set != nil {
+		defer set.lookups.Done()
+		lookup := keyLookup{key: key}
+		getLoadedBlockIndex := func(table *sstableReader) (*blockIndex, error) { return table.blockIndex.Load(), nil }
+		if found, _ := set.locateBlock(&lookup, getLoadedBlockIndex); found {
+			lookup.block.startRead()
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/pack"
 	"github.com/epochstore/epochstore/internal/testutil/require"
@@ -24,6 +25,9 @@ func newLargeReplica(t *testing.T) (r *replica, keys [][]byte) {
 	}
 	require.NoError(t, batch.Commit())
 	require.NoError(t, r.store.Flush())
+	for r.table.active.Load().EstimateKeyCount() < minBulkRowCount { // The key filter is being rebuilt.
+		time.Sleep(time.Millisecond)
+	}
 	return r, keys
 }
 

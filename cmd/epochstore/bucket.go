@@ -27,21 +27,34 @@ func newBucketSetCommand() *cobra.Command {
 
 After a failover, an available bucket answers from the state that the new primary has. A strict
 bucket answers 503 until the old primary's changes to the key have drained, and on the standby.
-Unconditional uploads and deletes succeed in both modes.`,
-		Example: "  epochstore bucket set backups --consistency strict",
+Unconditional uploads and deletes succeed in both modes.
+
+A change feed records every change to the bucket for seven days; "epochstore changes" prints it.
+Disabling it deletes its events, and invalidates its cursors.`,
+		Example: "  epochstore bucket set backups --consistency strict\n  epochstore bucket set photos --feed on",
 		Args:    cobra.ExactArgs(1),
 	}
 	consistency := command.Flags().String("consistency", "", "`mode` of the bucket while an epoch is undrained: strict or available")
+	feed := command.Flags().String("feed", "", "`state` of the change feed: on or off")
 	asJSON := command.Flags().Bool("json", false, "print JSON")
-	return setOperatorRunner(command, func(command *cobra.Command, client *operator.Operator, _ *config.File, arguments []string) error {
+	return setOperatorRunner(command, func(command *cobra.Command, client *operator.Operator, file *config.File, arguments []string) error {
 		var change operator.BucketChange
 		if command.Flags().Changed("consistency") {
 			change.Consistency = new(control.Consistency(*consistency))
 		}
+		if command.Flags().Changed("feed") {
+			if *feed != "on" && *feed != "off" {
+				return fmt.Errorf("--feed is %q, expected on or off", *feed)
+			}
+			change.HasFeed = new(*feed == "on")
+		}
 		if change == (operator.BucketChange{}) {
-			return errors.New("no setting is given; pass --consistency strict or --consistency available")
+			return errors.New("no setting is given; pass --consistency or --feed")
 		}
 		bucket, err := client.ChangeBucket(command.Context(), arguments[0], change)
+		if err == nil && *feed == "on" {
+			err = startFeed(command.Context(), file, bucket.Name)
+		}
 		if err != nil {
 			return err
 		}
@@ -65,9 +78,13 @@ func newBucketListCommand() *cobra.Command {
 
 func formatBuckets(buckets []operator.BucketDescription) string {
 	var text strings.Builder
-	text.WriteString("BUCKET\tOWNER\tCREATED\tCONSISTENCY\n")
+	text.WriteString("BUCKET\tOWNER\tCREATED\tCONSISTENCY\tFEED\n")
 	for _, bucket := range buckets {
-		fmt.Fprintf(&text, "%s\t%s\t%s\t%s\n", bucket.Name, bucket.Owner, bucket.CreatedAt.Format(time.DateOnly), bucket.Consistency)
+		feed := "off"
+		if bucket.HasFeed {
+			feed = "on"
+		}
+		fmt.Fprintf(&text, "%s\t%s\t%s\t%s\t%s\n", bucket.Name, bucket.Owner, bucket.CreatedAt.Format(time.DateOnly), bucket.Consistency, feed)
 	}
 	return text.String()
 }

@@ -30,6 +30,9 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newNodeCommand(), newDiskCommand(), newCompactCommand(), newUserCommand(), newBucketCommand(), newEncryptSecretsCommand(), newAllowStaleReadsCommand(), newSettingsCommand(), newPurgeCommand())
 	root.AddCommand(newStatusCommand(), newUsageCommand(), newInspectCommand(), newVerifyCommand(), newDrainReportCommand(), newDrainCommand(), newRestoreCommand())
 
+	// Change feeds.
+	root.AddCommand(newChangesCommand(), newInventoryCommand())
+
 	// Measurement and testing.
 	root.AddCommand(newBenchCommand(), newChaosCommand())
 

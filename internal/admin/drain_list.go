@@ -146,7 +146,7 @@ func (r keyResult) describeKey(bucket string, key object.Key) DrainedKey {
 	described := DrainedKey{
 		Result: DrainApplied, Bucket: bucket, Key: key.GetObjectKey().Name, VersionID: key.DescribeVersionID(),
 		IsPrefix: !key.IsObjectOrVersion(), IsRetained: r.isRetained,
-		Applied: listRegisterNames(r.Applied &^ r.Superseded), Superseded: listRegisterNames(r.Superseded),
+		Applied: (r.Applied &^ r.Superseded).ListNames(), Superseded: r.Superseded.ListNames(),
 	}
 	if r.isLost {
 		described.Result = DrainUnknown

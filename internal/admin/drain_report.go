@@ -150,13 +150,3 @@ func (s *snapshot) requireAllShards(clusters ...topology.Site) error {
 	}
 	return nil
 }
-
-func listRegisterNames(registers object.Registers) []string {
-	names := []string{}
-	for index, name := range object.RegisterNames {
-		if registers.Has(1 << index) {
-			names = append(names, name)
-		}
-	}
-	return names
-}

@@ -100,7 +100,7 @@ func describeRecord(key object.Key, record *object.Record) *InspectedRecord {
 	}
 	described := &InspectedRecord{
 		State:    RecordDeleted,
-		Bound:    listRegisterNames(record.GetBoundRegisters()),
+		Bound:    record.GetBoundRegisters().ListNames(),
 		Versions: map[string]string{},
 		Headers:  convertPairs(record.Headers.Values),
 		Tags:     convertPairs(record.Tags.Values),

@@ -67,13 +67,9 @@ func (c *Client) PurgePrefix(ctx context.Context, bucket, prefix string, overrid
 // selectPurgeNode returns a node that accepts writes and, unless overridesPolicy is set, checks the bucket's policy.
 func (s *snapshot) selectPurgeNode(overridesPolicy bool) (topology.NodeID, error) {
 	err := errors.New("no reachable node accepts writes")
-	for _, node := range s.deployment.Nodes {
-		received := s.responses[node.ID]
-		if received.err != nil || received.report.Role != controlrpc.RolePrimary || node.ID.GetSite() != topology.GetOwner(s.deployment.Epoch) {
-			continue
-		}
-		if overridesPolicy || received.report.ChecksPurgePolicy {
-			return node.ID, nil
+	for _, node := range s.listPrimaryNodes() {
+		if overridesPolicy || s.responses[node].report.ChecksPurgePolicy {
+			return node, nil
 		}
 		err = errors.New("the primary's nodes run a release that ignores the bucket's policy in a purge; upgrade one of them, or pass --override-policy")
 	}

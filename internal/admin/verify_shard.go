@@ -190,7 +190,7 @@ func (s *shardComparison) addDifference(key object.Key, pair recordPair, isRepai
 			VersionID:  key.DescribeVersionID(),
 			UploadID:   describeUploadID(key),
 			Kind:       classified.kind,
-			Registers:  listRegisterNames(classified.registers),
+			Registers:  classified.registers.ListNames(),
 			Versions:   map[topology.Site]string{topology.ClusterA: pair[0].formatVersions(), topology.ClusterB: pair[1].formatVersions()},
 			IsRepaired: isRepaired,
 		})

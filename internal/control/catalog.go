@@ -90,6 +90,7 @@ const (
 	indexBucketIDs
 	indexDeletingBuckets
 	indexLifecycleBuckets
+	indexFeedBuckets
 	indexPlaintextSecrets
 	catalogIndexCount
 )
@@ -104,6 +105,7 @@ var indexDefinitions = [catalogIndexCount]struct {
 	indexBucketIDs:        {hasLowerBucketID, func(r *catalogRow) bool { return r.Bucket != nil }},
 	indexDeletingBuckets:  {hasLowerPosition, func(r *catalogRow) bool { return r.Bucket != nil && r.Bucket.Deleting }},
 	indexLifecycleBuckets: {hasLowerBucketID, func(r *catalogRow) bool { return r.Bucket != nil && len(r.Bucket.Lifecycle) > 0 }},
+	indexFeedBuckets:      {hasLowerBucketID, func(r *catalogRow) bool { return r.Bucket != nil && r.Bucket.FeedID != 0 }},
 	indexPlaintextSecrets: {hasLowerPosition, func(r *catalogRow) bool { return r.AccessKey != nil && r.AccessKey.Secret != "" }},
 }
 

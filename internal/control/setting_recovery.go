@@ -10,6 +10,7 @@ type SettingRevisions struct {
 	PublicAccessBlock uint64 `json:"public_access_block,omitempty"`
 	Ownership         uint64 `json:"ownership,omitempty"`
 	Consistency       uint64 `json:"consistency,omitempty"`
+	Feed              uint64 `json:"feed,omitempty"`
 	// Creation is set by ConfirmBucketCreation.
 	Creation uint64 `json:"creation,omitempty"`
 }
@@ -43,6 +44,7 @@ func (b *Bucket) mergeSettings(lost *Bucket) bool {
 	mergeSetting(&b.PublicAccessBlock, &b.Revisions.PublicAccessBlock, lost.PublicAccessBlock, lost.Revisions.PublicAccessBlock)
 	mergeSetting(&b.Ownership, &b.Revisions.Ownership, lost.Ownership, lost.Revisions.Ownership)
 	mergeSetting(&b.IsStrict, &b.Revisions.Consistency, lost.IsStrict, lost.Revisions.Consistency)
+	mergeSetting(&b.FeedID, &b.Revisions.Feed, lost.FeedID, lost.Revisions.Feed)
 	mergeSetting(&b.Lifecycle, &b.LifecycleRevision, lost.Lifecycle, lost.LifecycleRevision)
 	mergeSetting(&b.Versioning, &b.VersioningRevision, lost.Versioning, lost.VersioningRevision)
 	b.Revisions.Creation = max(b.Revisions.Creation, lost.Revisions.Creation)
@@ -52,7 +54,7 @@ func (b *Bucket) mergeSettings(lost *Bucket) bool {
 // listSettingRevisions returns the revision of the last change to each setting, which is zero if there was none.
 func (b *Bucket) listSettingRevisions() []uint64 {
 	r := &b.Revisions
-	return []uint64{r.Grants, r.CORS, r.Policy, r.PublicAccessBlock, r.Ownership, r.Consistency, r.Creation, b.LifecycleRevision, b.VersioningRevision}
+	return []uint64{r.Grants, r.CORS, r.Policy, r.PublicAccessBlock, r.Ownership, r.Consistency, r.Feed, r.Creation, b.LifecycleRevision, b.VersioningRevision}
 }
 
 func mergeSetting[T any](value *T, revision *uint64, other T, otherRevision uint64) {

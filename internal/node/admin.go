@@ -17,6 +17,7 @@ func (n *Node) serveAdmin() error {
 	if n.s3 != nil {
 		options.RestoreObject, options.IsSpaceLow = n.gateway.RestoreObject, n.isSpaceLow
 		options.Replication, options.GetS3Statistics = n.replication.Load(), n.s3.GetStatistics
+		admin.ServeFeeds(n.transport, n.gateway)
 		admin.ServePurges(n.transport, n.gateway, n.control)
 	}
 	server, client := admin.NewServer(options), admin.NewClient(n.transport, n.control.GetConfiguration().Nodes)

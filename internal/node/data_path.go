@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/feed/feedrpc"
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/maintenance"
 	"github.com/epochstore/epochstore/internal/pack/packing"
@@ -57,6 +58,19 @@ func (n *Node) startDataPath() error {
 		Logger:           n.options.Logger,
 	}))
 	n.stopLater(n.maintenance.Load().Close)
+
+	n.feeds = feedrpc.Start(feedrpc.Options{
+		Host:                  n.host,
+		Server:                server,
+		Scheduler:             n.scheduler,
+		Control:               n.control,
+		Cluster:               n.options.ID.GetSite(),
+		GetConfiguration:      n.control.GetConfiguration,
+		GetPeerShippedVersion: service.GetPeerShippedVersion,
+		GetDiskSize:           func() uint64 { return n.log.GetSpace().TotalBytes },
+		Logger:                n.options.Logger,
+	})
+	n.stopLater(n.feeds.Close)
 
 	n.gateway = gateway.New(gateway.Options{
 		Packs:   n.packs,

@@ -8,6 +8,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/config"
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
+	"github.com/epochstore/epochstore/internal/feed/feedrpc"
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/maintenance"
 	"github.com/epochstore/epochstore/internal/maintenance/erasure"
@@ -52,6 +53,7 @@ type Node struct {
 	packs       *packstore.Store
 	fragments   *fragments.Service
 	packing     *packing.Service
+	feeds       *feedrpc.Service
 	gateway     *gateway.Gateway
 	s3          *s3.Server
 

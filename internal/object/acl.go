@@ -57,6 +57,19 @@ const (
 	PermissionFullControl = PermissionRead | PermissionWrite | PermissionReadACL | PermissionWriteACL
 )
 
+// ListNames returns S3's names of the permissions.
+func (p Permission) ListNames() (names []string) {
+	if p == PermissionFullControl {
+		return []string{"FULL_CONTROL"}
+	}
+	for index, name := range [...]string{"READ", "WRITE", "READ_ACP", "WRITE_ACP"} {
+		if p&(1<<index) != 0 {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
 // CollectPermissions returns the permissions that g gives to each grantee but owner.
 func (g Grants) CollectPermissions(owner UserID) map[UserID]Permission {
 	permissions := map[UserID]Permission{}

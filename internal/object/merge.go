@@ -21,8 +21,27 @@ var RegisterNames = [RegisterCount]string{"content", "headers", "tags", "acl"}
 // Has reports whether the set contains any register of other.
 func (s Registers) Has(other Registers) bool { return s&other != 0 }
 
+// ListNames returns the RegisterNames of the set. The result is not nil.
+func (s Registers) ListNames() []string {
+	names := []string{}
+	for index, name := range RegisterNames {
+		if s.Has(1 << index) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
 // Versions holds the versions of content, headers, tags and ACL.
 type Versions [RegisterCount]Version
+
+// Append appends the versions to buffer, separated by commas.
+func (v Versions) Append(buffer []byte) []byte {
+	for _, version := range v {
+		buffer = append(version.Append(buffer), ',')
+	}
+	return buffer[:len(buffer)-1]
+}
 
 // GetVersions returns the version of each register.
 func (r *Record) GetVersions() Versions {

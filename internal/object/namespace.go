@@ -42,11 +42,14 @@ func (k Key) Compare(other Key) int {
 // GetNamespace returns the namespace of k.
 func (k Key) GetNamespace() Namespace { return Namespace(k.Bucket >> namespaceShift) }
 
+// GetBucketID returns k.Bucket without the namespace.
+func (k Key) GetBucketID() BucketID { return k.Bucket & (1<<namespaceShift - 1) }
+
 // IsObject reports whether k is in NamespaceObjects.
 func (k Key) IsObject() bool { return k.GetNamespace() == NamespaceObjects }
 
 func (k Key) makeKey(namespace Namespace, name string) Key {
-	return Key{Bucket: k.Bucket&(1<<namespaceShift-1) | BucketID(namespace)<<namespaceShift, Name: name}
+	return Key{Bucket: k.GetBucketID() | BucketID(namespace)<<namespaceShift, Name: name}
 }
 
 // GetObjectKey returns the object that an upload, a part or a version belongs to. For a prefix tombstone

@@ -14,16 +14,18 @@ type BucketDescription struct {
 	Owner       string              `json:"owner"` // The user's name.
 	CreatedAt   time.Time           `json:"created_at"`
 	Consistency control.Consistency `json:"consistency"`
+	HasFeed     bool                `json:"has_feed"`
 }
 
 // BucketChange sets the fields of a BucketDescription that are not nil.
 type BucketChange struct {
 	Consistency *control.Consistency
+	HasFeed     *bool
 }
 
 func describeBucket(configuration *control.Configuration, bucket *control.Bucket) BucketDescription {
 	owner := configuration.GetUser(bucket.Owner) // A user who owns a bucket cannot be deleted.
-	return BucketDescription{Name: bucket.Name, Owner: owner.Name, CreatedAt: bucket.CreatedAt, Consistency: bucket.GetConsistency()}
+	return BucketDescription{Name: bucket.Name, Owner: owner.Name, CreatedAt: bucket.CreatedAt, Consistency: bucket.GetConsistency(), HasFeed: bucket.FeedID != 0}
 }
 
 // ListBuckets returns every bucket in order of name.
@@ -55,6 +57,12 @@ func (o *Operator) ChangeBucket(ctx context.Context, name string, change BucketC
 			return BucketDescription{}, fmt.Errorf("set the consistency of bucket %q: %w", name, err)
 		}
 		description.Consistency = *change.Consistency
+	}
+	if change.HasFeed != nil {
+		if _, err := o.Submit(ctx, control.SetBucketFeed{Bucket: bucket.GetReference(), IsEnabled: *change.HasFeed}); err != nil {
+			return BucketDescription{}, fmt.Errorf("set the change feed of bucket %q: %w", name, err)
+		}
+		description.HasFeed = *change.HasFeed
 	}
 	return description, nil
 }

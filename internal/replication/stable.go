@@ -16,6 +16,14 @@ func (s *Service) GetStableVersion(id topology.ShardID) (object.Version, error) 
 	return object.MinVersion(shipped, w.getPeerShippedVersion()), err
 }
 
+// GetPeerShippedVersion returns a version through which shard id has merged the other cluster's writes. It is zero if the node does not lead the shard.
+func (s *Service) GetPeerShippedVersion(id topology.ShardID) object.Version {
+	if w := s.runner.GetWorker(id); w != nil {
+		return w.getPeerShippedVersion()
+	}
+	return object.Version{}
+}
+
 func (w *worker) getPeerShippedVersion() object.Version {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()

@@ -8,6 +8,8 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/feed"
+	"github.com/epochstore/epochstore/internal/feed/feedrpc"
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/s3/auth"
 	"github.com/epochstore/epochstore/internal/s3/s3error"
@@ -24,6 +26,11 @@ var errorCodes = []struct {
 }{
 	{gateway.ErrOutcomeUnknown, s3error.InternalError},
 	{control.ErrOutcomeUnknown, s3error.InternalError},
+
+	{feedrpc.ErrInvalidRequest, s3error.InvalidArgument},
+	{feed.ErrNoFeed, s3error.NoSuchChangeFeed},
+	{feed.ErrInvalidCursor, s3error.InvalidCursor},
+	{feed.ErrExpiredCursor, s3error.ExpiredCursor},
 
 	{gateway.ErrNoSuchVersion, s3error.NoSuchVersion},
 	{gateway.ErrNoSuchKey, s3error.NoSuchKey},

@@ -96,6 +96,7 @@ var operations = []operation{
 	{"PutBucketLifecycleConfiguration", "PUT", onBucket, "lifecycle", needsAction, policy.PutLifecycleConfiguration, putBucketLifecycle, nil},
 	{"DeleteBucketLifecycle", "DELETE", onBucket, "lifecycle", needsAction, policy.PutLifecycleConfiguration, deleteBucketLifecycle, nil},
 
+	{"ListChanges", "GET", onBucket, "changes", needsAction, policy.ListBucket, listChanges, []string{"cursor", "start", "partition", "prefix", "max-events", "wait"}},
 	{"ListObjectsV2", "GET", onBucket, "list-type", needsAction, policy.ListBucket, listObjectsV2, listParameters("max-keys", "continuation-token", "start-after", "fetch-owner")},
 	{"ListObjectVersions", "GET", onBucket, "versions", needsAction, policy.ListBucketVersions, listObjectVersions, listParameters("max-keys", "key-marker", "version-id-marker")},
 	{"ListMultipartUploads", "GET", onBucket, "uploads", needsAction, policy.ListBucketMultipartUploads, listUploads, listParameters("max-uploads", "key-marker", "upload-id-marker")},

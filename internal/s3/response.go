@@ -88,11 +88,7 @@ func (r *request) beginDependentRead() error {
 
 // addVersionsHeader reports the versions of the registers that a read saw or an edit left.
 func (r *request) addVersionsHeader(versions object.Versions) {
-	value := r.scratch[:0]
-	for _, version := range versions {
-		value = append(version.Append(value), ',')
-	}
-	r.addHeaderBytes("x-epochstore-versions", value[:len(value)-1])
+	r.addHeaderBytes("x-epochstore-versions", versions.Append(r.scratch[:0]))
 }
 
 // addCommonHeaders adds the headers that every response has.
@@ -131,13 +127,20 @@ func (r *request) startXML(root string) *s3xml.Writer {
 }
 
 func (r *request) sendXML() error {
-	r.http.SetContentType("application/xml")
 	document := r.xml.Finish()
+	if len(document) > maxPooledDocumentSize {
+		r.xml = s3xml.Writer{}
+	}
+	return r.sendDocument("application/xml", document)
+}
+
+// sendDocument takes ownership of document if that exceeds maxPooledDocumentSize.
+func (r *request) sendDocument(contentType string, document []byte) error {
+	r.http.SetContentType(contentType)
 	if len(document) <= maxPooledDocumentSize {
 		r.http.SetBody(document)
 		return nil
 	}
-	r.xml = s3xml.Writer{}
 	r.http.Response.SetBodyRaw(document)
 	if r.operation.isWrite() { // It has taken effect, so it cannot be refused.
 		return nil

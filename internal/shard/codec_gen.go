@@ -563,6 +563,54 @@ func (z AdvanceEpoch) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *AdvanceFeeds) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o, err = z.PeerShipped.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "PeerShipped")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *AdvanceFeeds) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.PeerShipped.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PeerShipped")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *AdvanceFeeds) Msgsize() (s int) {
+	s = 1 + z.PeerShipped.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *ApplyCollectedDeletes) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -3135,6 +3183,101 @@ func (z *EraseDrainedKeys) Msgsize() (s int) {
 	for za0001 := range z.Rows {
 		s += 1 + msgp.BytesPrefixSize + len(z.Rows[za0001].RowKey) + msgp.ArrayHeaderSize + (len(z.Rows[za0001].Offsets) * (msgp.Uint64Size))
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *EraseFeedEntries) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint64(o, uint64(z.Bucket))
+	o = msgp.AppendUint64(o, z.ID)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Positions)))
+	for za0001 := range z.Positions {
+		o = msgp.AppendUint64(o, z.Positions[za0001])
+	}
+	o = msgp.AppendUint64(o, z.ErasedEnd)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *EraseFeedEntries) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Bucket")
+				return
+			}
+			z.Bucket = object.BucketID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Positions")
+			return
+		}
+		if zb0003 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Positions) >= int(zb0003) {
+			z.Positions = (z.Positions)[:zb0003]
+		} else {
+			z.Positions = make([]uint64, zb0003)
+		}
+		for za0001 := range z.Positions {
+			z.Positions[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Positions", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ErasedEnd, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ErasedEnd")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *EraseFeedEntries) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Positions) * (msgp.Uint64Size)) + msgp.Uint64Size
 	return
 }
 
@@ -6540,6 +6683,85 @@ func (z *SelfCopyRange) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *SetFeed) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint64(o, uint64(z.Bucket))
+	o = msgp.AppendUint64(o, z.ID)
+	o = msgp.AppendBool(o, z.IsStopped)
+	o = msgp.AppendUint32(o, uint32(z.DrainedThrough))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SetFeed) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Bucket")
+				return
+			}
+			z.Bucket = object.BucketID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsStopped, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsStopped")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DrainedThrough")
+				return
+			}
+			z.DrainedThrough = object.Epoch(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *SetFeed) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *SettleDeferred) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -7648,6 +7870,63 @@ func (z *SweepStep) Msgsize() (s int) {
 		s += msgp.BytesPrefixSize + len(z.RowKeys[za0001])
 	}
 	s += msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z TrimFeed) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, uint64(z.Bucket))
+	o = msgp.AppendUint64(o, z.End)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *TrimFeed) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Bucket")
+				return
+			}
+			z.Bucket = object.BucketID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.End, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "End")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z TrimFeed) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -9694,6 +9973,67 @@ func (z *epochRetention) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *feedClock) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.HighestOffered.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "HighestOffered")
+		return
+	}
+	o, err = z.PeerShipped.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "PeerShipped")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *feedClock) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.HighestOffered.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HighestOffered")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.PeerShipped.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PeerShipped")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *feedClock) Msgsize() (s int) {
+	s = 1 + z.HighestOffered.Msgsize() + z.PeerShipped.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *heldCopy) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -11106,8 +11446,8 @@ func (z *sessionResult) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 31
-	o = append(o, 0xdc, 0x0, 0x1f)
+	// array header, size 32
+	o = append(o, 0xdc, 0x0, 0x20)
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Version")
@@ -11214,6 +11554,18 @@ func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "BacklogStarts", za0004)
 			return
 		}
+	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Feed.HighestOffered.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Feed", "HighestOffered")
+		return
+	}
+	o, err = z.Feed.PeerShipped.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Feed", "PeerShipped")
+		return
 	}
 	return
 }
@@ -11741,6 +12093,40 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0017 uint32
+		zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Feed")
+			return
+		}
+		for zb0017 > 0 {
+			bts, err = z.Feed.HighestOffered.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Feed", "HighestOffered")
+				return
+			}
+			if zb0017--; zb0017 == 0 {
+				break
+			}
+			bts, err = z.Feed.PeerShipped.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Feed", "PeerShipped")
+				return
+			}
+			if zb0017--; zb0017 == 0 {
+				break
+			}
+			for ; zb0017 > 0; zb0017-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -11771,6 +12157,7 @@ func (z *state) Msgsize() (s int) {
 	for za0004 := range z.BacklogStarts {
 		s += z.BacklogStarts[za0004].Msgsize()
 	}
+	s += 1 + z.Feed.HighestOffered.Msgsize() + z.Feed.PeerShipped.Msgsize()
 	return
 }
 

@@ -72,10 +72,18 @@ const (
 
 	kindAcknowledgeEarly  commandKind = 50
 	kindSummarizeVersions commandKind = 57
+	kindSetFeed           commandKind = 66
+	kindAdvanceFeeds      commandKind = 67
+	kindTrimFeed          commandKind = 68
+	kindEraseFeedEntries  commandKind = 69
 )
 
 func (*Write) getKind() commandKind                 { return kindWrite }
 func (*StageChunk) getKind() commandKind            { return kindStageChunk }
+func (*SetFeed) getKind() commandKind               { return kindSetFeed }
+func (*AdvanceFeeds) getKind() commandKind          { return kindAdvanceFeeds }
+func (*TrimFeed) getKind() commandKind              { return kindTrimFeed }
+func (*EraseFeedEntries) getKind() commandKind      { return kindEraseFeedEntries }
 func (*FenceBucket) getKind() commandKind           { return kindFenceBucket }
 func (*AdvanceEpoch) getKind() commandKind          { return kindAdvanceEpoch }
 func (*Merge) getKind() commandKind                 { return kindMerge }
@@ -116,6 +124,10 @@ func (*ReleaseHeld) getKind() commandKind           { return kindReleaseHeld }
 var commandConstructors = [...]func() Command{
 	kindWrite:                 func() Command { return new(Write) },
 	kindStageChunk:            func() Command { return new(StageChunk) },
+	kindSetFeed:               func() Command { return new(SetFeed) },
+	kindAdvanceFeeds:          func() Command { return new(AdvanceFeeds) },
+	kindTrimFeed:              func() Command { return new(TrimFeed) },
+	kindEraseFeedEntries:      func() Command { return new(EraseFeedEntries) },
 	kindFenceBucket:           func() Command { return new(FenceBucket) },
 	kindAdvanceEpoch:          func() Command { return new(AdvanceEpoch) },
 	kindMerge:                 func() Command { return new(Merge) },

@@ -10,6 +10,8 @@ import (
 // rows sort numerically. This layout is part of the storage format. pack_keys.go has further kinds.
 const (
 	prefixEarlyResults     = 'C' // position / earlyPageLength -> one byte per position; see EarlyResults
+	prefixFeedPage         = 'F' // bucket, end position -> feed.Page
+	prefixFeedState        = 'G' // bucket -> feed.State
 	prefixDateSlot         = 'T' // 16 bits of an object's hash -> dateSlot
 	prefixPurgeHistory     = 'P' // 64 or 16 bits of a prefix's hash -> purgeSlot
 	prefixState            = 'S' // -> state

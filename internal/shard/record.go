@@ -96,6 +96,9 @@ func (tx *transaction) replaceRecord(row *recordRow, record *object.Record, body
 	if err != nil {
 		return err
 	}
+	if err := tx.appendToFeed(row, record); err != nil {
+		return err
+	}
 	if err := tx.holdMarker(row, record); err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@
 package shard
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -45,6 +46,7 @@ type Shard struct {
 	// entry exists, so that a search skips the rows already deleted.
 	deferredFloors [PriorityCount]atomic.Uint64
 	emptyRanges    emptyRanges
+	feeds          feedSet
 	watches        contentWatches
 	backlogSummary atomic.Pointer[object.BacklogSummary] // Not replicated.
 	// evictionPausedAt is the time of the last PauseEviction. It is not replicated.
@@ -82,7 +84,7 @@ func (s *Shard) Load(table *rowstore.Table) error {
 	}
 	s.emptyRanges.discardAll()
 	s.backlogSummary.Store(nil)
-	if err := s.loadFences(); err != nil {
+	if err := errors.Join(s.loadFences(), s.loadFeeds()); err != nil {
 		return err
 	}
 	s.Publish()
@@ -103,7 +105,9 @@ func (s *Shard) Apply(batch *rowstore.Batch, commands []multiraft.Command) error
 		if entry.Result, err = command.apply(&tx); err != nil {
 			return fmt.Errorf("apply %T: %w", command, err)
 		}
+		tx.saveFeedPages()
 	}
+	tx.saveFeedStates()
 	tx.saveSessions()
 	tx.savePackCounters()
 	tx.savePage(&s.buffers.dirtyPage)
@@ -121,6 +125,7 @@ func (s *Shard) Publish() {
 	s.published.Store(s.state.clone())
 	s.applySequence.Store((s.applySequence.Load() | 1) + 1)
 	s.emptyRanges.markCommitted()
+	s.publishFeeds()
 }
 
 // GetEpoch returns the highest epoch that the shard has logged.

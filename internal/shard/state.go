@@ -64,6 +64,7 @@ type state struct {
 
 	WriteClusterVersion release.ClusterVersion // The highest of any Write, or zero below release.VersionSettledKeys.
 	BacklogStarts       []object.Version       // See recordBacklogStart. It is replaced, never modified.
+	Feed                feedClock
 
 	prefixes prefixSummary `msg:"-"` // It rarely changes, so it has a row of its own.
 }

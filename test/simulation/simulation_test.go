@@ -61,6 +61,7 @@ func runFaults(t *testing.T, shape layout, random *rand.Rand) {
 	purges, stopPurges := d.startPurgeLoad(shape.diskSeed)
 	versions, stopVersions := d.startVersionLoad(shape.diskSeed)
 	stopRevocations := d.startRevocationLoad(shape.diskSeed)
+	checkMirrors := d.startMirrors(shape.diskSeed, "simulation", "purges", "versions")
 	injectFaults(d, shape, random, faultDuration)
 	time.Sleep(2 * time.Second)
 	stopRevocations()
@@ -70,6 +71,7 @@ func runFaults(t *testing.T, shape layout, random *rand.Rand) {
 	report := d.checkHistory(driver)
 	report.Add(d.checkLoad(purges, "purge"))
 	report.Add(d.checkLoad(versions, "version"))
+	checkMirrors()
 	t.Logf("%d operations, %d acknowledged writes, %d of unknown outcome, in %v",
 		report.OperationCount, report.AcknowledgedWriteCount, report.UnknownWriteCount, driver.GetHistory().GetTime().Round(time.Second))
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/feed/feedrpc"
 	"github.com/epochstore/epochstore/internal/pack"
 	"github.com/epochstore/epochstore/internal/pack/packwriter"
 	"github.com/epochstore/epochstore/internal/release"
@@ -64,7 +65,7 @@ func (e *eraser) eraseNames(ctx context.Context, isUrgent bool) error {
 	}
 	defer e.lock.Release(1)
 	command := &shard.FinishErasure{StartedAt: e.options.Now().UnixMilli()}
-	if err := e.eraseDrainedKeys(ctx); err != nil {
+	if err := errors.Join(e.eraseDrainedKeys(ctx), feedrpc.ErasePurgedEntries(ctx, e.Leader, e.options.Scheduler)); err != nil {
 		return err
 	}
 	outdated, err := e.listOutdatedPacks(ctx)

@@ -25,6 +25,9 @@ const (
 	ContentSHA256Mismatch             Code = "XAmzContentSHA256Mismatch"
 	EntityTooLarge                    Code = "EntityTooLarge"
 	EntityTooSmall                    Code = "EntityTooSmall"
+	ExpiredCursor                     Code = "ExpiredCursor"
+	InvalidCursor                     Code = "InvalidCursor"
+	NoSuchChangeFeed                  Code = "NoSuchChangeFeed"
 	IncompleteBody                    Code = "IncompleteBody"
 	InsufficientStorage               Code = "InsufficientStorage"
 	InternalError                     Code = "InternalError"
@@ -79,12 +82,14 @@ func (c Code) GetStatus() int {
 	case AccessDenied, AccessForbidden, InvalidAccessKeyID, RequestTimeTooSkewed, SignatureDoesNotMatch:
 		return http.StatusForbidden
 	case NoSuchBucket, NoSuchBucketPolicy, NoSuchCORSConfiguration, NoSuchKey, NoSuchUpload, NoSuchVersion, ObjectLockConfigurationNotFound,
-		NoSuchLifecycleConfiguration, NoSuchPublicAccessBlock, OwnershipControlsNotFound:
+		NoSuchChangeFeed, NoSuchLifecycleConfiguration, NoSuchPublicAccessBlock, OwnershipControlsNotFound:
 		return http.StatusNotFound
 	case MethodNotAllowed:
 		return http.StatusMethodNotAllowed
 	case BucketAlreadyExists, BucketAlreadyOwnedByYou, BucketNotEmpty, OperationAborted:
 		return http.StatusConflict
+	case ExpiredCursor:
+		return http.StatusGone
 	case MissingContentLength:
 		return http.StatusLengthRequired
 	case PreconditionFailed:

@@ -238,6 +238,11 @@ func (s *Server) HandleRead(method transport.Method, handler func(Request) error
 	s.handleRead(method, s.readWorkers, handler)
 }
 
+// HandleBulkRead is HandleRead for a read of many rows.
+func (s *Server) HandleBulkRead(method transport.Method, handler func(Request) error) {
+	s.handleRead(method, s.listWorkers, handler)
+}
+
 func (s *Server) handleRead(method transport.Method, workers *workerPool, handler func(Request) error) {
 	s.handleIfServing(method, func(request Request) {
 		request.readTerm = request.Group.GetStatus().Term

@@ -32,6 +32,7 @@ func (s Shortage) AdmitsDelete() bool { return s < ShortageNoWrites }
 
 // Space describes the free space of a log's file system.
 type Space struct {
+	TotalBytes     uint64
 	AvailableBytes uint64
 	ReserveBytes   uint64
 	// IndexBytes is the space that a compaction of the index may need. Uploads leave it free, besides the reserve.

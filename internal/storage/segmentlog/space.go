@@ -30,6 +30,7 @@ func GetReserveBytes(configured, totalBytes uint64) uint64 {
 // spaceSample is one measurement of the file system.
 type spaceSample struct {
 	takenAt                      time.Time
+	totalBytes                   uint64 // Zero if it is unknown.
 	availableBytes, reserveBytes uint64
 	writtenBytes                 uint64 // Log.writtenBytes at that time.
 }
@@ -54,6 +55,7 @@ func (l *Log) GetSpace() Space {
 	appendedBytes := uint64(l.pendingBytes.Load()) + l.writtenBytes.Load() - sample.writtenBytes
 	return Space{
 		AvailableBytes: subtractOrZero(sample.availableBytes, appendedBytes),
+		TotalBytes:     sample.totalBytes,
 		ReserveBytes:   sample.reserveBytes,
 		IndexBytes:     l.space.indexBytes.Load(),
 		UnflushedBytes: (*l.space.getUnflushedBytes.Load())(),
@@ -102,7 +104,7 @@ func (l *Log) measureSpace() {
 	sample := *previous
 	sample.takenAt, sample.writtenBytes = time.Now(), l.writtenBytes.Load()
 	if usage, err := l.options.FS.GetDiskUsage(l.options.Directory); err == nil {
-		sample.reserveBytes = GetReserveBytes(l.options.ReserveBytes, usage.TotalBytes)
+		sample.totalBytes, sample.reserveBytes = usage.TotalBytes, GetReserveBytes(l.options.ReserveBytes, usage.TotalBytes)
 		sample.availableBytes = l.adjustBallastLocked(usage.AvailBytes, sample.reserveBytes)
 	}
 	l.space.sample.Store(&sample)

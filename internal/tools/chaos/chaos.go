@@ -104,6 +104,9 @@ func Run(ctx context.Context, options Options) (Result, error) {
 		return result, err
 	}
 	defer target.close()
+	if err := clients.addMirrors(ctx, target); err != nil {
+		return result, err
+	}
 
 	loadContext, stopLoad := context.WithCancel(ctx)
 	var running sync.WaitGroup
@@ -159,6 +162,9 @@ func checkConvergence(ctx context.Context, target *deployment, clients *load, re
 	versionReport, err := clients.versions.Check(ctx)
 	if report.Add(versionReport); err != nil {
 		return fmt.Errorf("read the final state of the versioned bucket: %w", err)
+	}
+	if err := clients.checkMirrors(ctx, report); err != nil {
+		return err
 	}
 	if err := clients.checkRacedBuckets(ctx, report); err != nil {
 		return err

@@ -17,7 +17,9 @@ import (
 )
 
 const (
-	bucketName = "chaos"
+	bucketName         = "chaos"
+	purgesBucketName   = "chaos-purges"
+	versionsBucketName = "chaos-versions"
 	// clientTimeout outlasts every pause, so that a late reply is recorded.
 	clientTimeout     = 20 * time.Second
 	clientsPerCluster = 15
@@ -44,6 +46,8 @@ type load struct {
 	clients      map[topology.Site][]*s3client.Client
 	purges       *workload.PurgeLoad
 	versions     *workload.VersionLoad
+	options      workload.Options
+	mirrors      []*workload.Mirror
 	conditional  *conditionalLoad
 	racedBuckets []string // Those that acknowledged an upload; owned by raceBucketDeletions.
 }
@@ -58,7 +62,7 @@ func newLoad(cluster *devcluster.Cluster, seed uint64) (*load, error) {
 
 		RevalidatesDates: true,
 	}
-	l := &load{seed: seed, clients: map[topology.Site][]*s3client.Client{}}
+	l := &load{seed: seed, options: options, clients: map[topology.Site][]*s3client.Client{}}
 	for _, site := range topology.Clusters {
 		options.Endpoints[site] = cluster.GetEndpoints(site)
 		for _, endpoint := range options.Endpoints[site] {
@@ -74,11 +78,11 @@ func newLoad(cluster *devcluster.Cluster, seed uint64) (*load, error) {
 		return nil, err
 	}
 	l.conditional = &conditionalLoad{clock: l.driver.GetHistory()}
-	options.Bucket += "-purges"
+	options.Bucket = purgesBucketName
 	if l.purges, err = workload.NewPurgeLoad(options); err != nil {
 		return nil, err
 	}
-	options.Bucket = bucketName + "-versions"
+	options.Bucket = versionsBucketName
 	if l.versions, err = workload.NewVersionLoad(options); err != nil {
 		return nil, err
 	}
@@ -139,6 +143,9 @@ func (l *load) run(ctx context.Context) {
 	}
 	clients.Go(func() { l.purges.Run(ctx, l.seed) })
 	clients.Go(func() { l.versions.Run(ctx, l.seed) })
+	for index, mirror := range l.mirrors {
+		clients.Go(func() { mirror.Run(ctx, l.seed+uint64(index)) })
+	}
 	l.raceBucketDeletions(ctx, seeds)
 	clients.Wait()
 }

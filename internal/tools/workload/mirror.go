@@ -24,7 +24,8 @@ import (
 const RuleMirror history.Rule = "a consumer of the change feed ends with the store's state"
 
 const (
-	maxMirrorDelay = 200 * time.Millisecond
+	maxMirrorDelay           = 200 * time.Millisecond
+	mirrorConvergenceTimeout = 10 * time.Second
 	// requestsPerClusterChange is the mean number of requests that a Mirror sends to one cluster.
 	requestsPerClusterChange = 12
 )
@@ -149,16 +150,30 @@ func (m *Mirror) Check(ctx context.Context) (report history.Report, err error) {
 		slices.Reverse(clusters[:]) // The other cluster's repetitions could hide a gap.
 	}
 	for _, cluster := range clusters {
-		fresh := &Mirror{driver: m.driver}
-		if err := errors.Join(m.readToEnd(ctx, cluster), fresh.readToEnd(ctx, cluster)); err != nil {
+		differences, err := m.findDifferences(ctx, cluster)
+		if err != nil {
 			return report, err
 		}
-		for _, detail := range slices.Concat(compareEvents(m.state.versions, fresh.state.versions), compareEvents(m.state.current, fresh.state.current)) {
+		for _, detail := range differences {
 			detail = fmt.Sprintf("bucket %s on cluster %s: %s", m.driver.options.Bucket, cluster, detail)
 			report.Add(history.Report{ViolationCount: 1, Violations: []history.Violation{{Rule: RuleMirror, Detail: detail}}})
 		}
 	}
 	return report, nil
+}
+
+// findDifferences waits for the changes of lifecycle rules, which continue without clients. It stays on one cluster, so no event repeats.
+func (m *Mirror) findDifferences(ctx context.Context, cluster topology.Site) ([]string, error) {
+	fresh := &Mirror{driver: m.driver}
+	for deadline := time.Now().Add(mirrorConvergenceTimeout); ; time.Sleep(maxMirrorDelay) {
+		if err := errors.Join(m.readToEnd(ctx, cluster), fresh.readToEnd(ctx, cluster)); err != nil {
+			return nil, err
+		}
+		differences := slices.Concat(compareEvents(m.state.versions, fresh.state.versions), compareEvents(m.state.current, fresh.state.current))
+		if len(differences) == 0 || time.Now().After(deadline) {
+			return differences, nil
+		}
+	}
 }
 
 func compareEvents(mirrored, stored map[mirrorKey]feed.Event) (differences []string) {

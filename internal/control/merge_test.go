@@ -78,7 +78,7 @@ func (s *testState) changeEveryMergedField() {
 	deleted := s.createBucket("deleted").GetReference()
 	s.applyCommands(RaiseClusterVersion{Revision: s.Revision, Version: release.VersionSettledKeys}, RecordServing{},
 		ChangeSettings{new(false), new(time.Hour), new(5000), new(time.Hour), new(time.Hour), new(time.Hour), new(ConsistencyStrict)},
-		SetBucketConsistency{Bucket: photos, Consistency: ConsistencyStrict},
+		SetBucketConsistency{Bucket: photos, Consistency: ConsistencyStrict}, SetBucketFeed{Bucket: photos, IsEnabled: true},
 		SetBucketGrants{Bucket: photos, Grants: []object.Grant{{Grantee: "ann"}}}, SetBucketCORS{Bucket: photos, Rules: []CORSRule{{ID: "rule"}}},
 		SetBucketVersioning{Bucket: photos, Status: VersioningEnabled}, SetBucketPolicy{Bucket: photos, Policy: public},
 		SetPublicAccessBlock{Bucket: photos, Block: PublicAccessBlock{IsConfigured: true}}, SetObjectOwnership{Bucket: photos, Ownership: ObjectWriter},

@@ -50,7 +50,7 @@ func TestEveryOperationOfTheS3ModelIsServedOrRefused(t *testing.T) {
 		}
 	}
 	for _, name := range ListOperationNames() {
-		if !slices.Contains(names, name) && name != "PostObject" && name != "PurgePrefix" {
+		if !slices.Contains(names, name) && name != "PostObject" && name != "PurgePrefix" && name != "ListChanges" {
 			t.Errorf("operation %s is not in the model", name)
 		}
 	}

@@ -271,6 +271,34 @@ func (z *header) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z largeBodyRoute) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *largeBodyRoute) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = largeBodyRoute(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z largeBodyRoute) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *probeReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 1
@@ -337,8 +365,8 @@ func (z *probeReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *pullRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint32(o, uint32(z.Epoch))
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
@@ -350,6 +378,7 @@ func (z *pullRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "ContentVersion")
 		return
 	}
+	o = msgp.AppendUint8(o, uint8(z.LargeBody))
 	return
 }
 
@@ -390,6 +419,18 @@ func (z *pullRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0003 uint8
+			zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LargeBody")
+				return
+			}
+			z.LargeBody = largeBodyRoute(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -404,6 +445,6 @@ func (z *pullRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *pullRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + z.Key.Msgsize() + z.ContentVersion.Msgsize()
+	s = 1 + msgp.Uint32Size + z.Key.Msgsize() + z.ContentVersion.Msgsize() + msgp.Uint8Size
 	return
 }

@@ -54,6 +54,7 @@ type harness struct {
 	// These apply to the requests that cluster a sends to b.
 	linkRate      *rate.Limiter
 	linkByteCount atomic.Int64
+	limitsReplies atomic.Bool // They also apply to the replies that a sends to b.
 
 	beforePackWrite atomic.Pointer[func() error]
 }
@@ -156,6 +157,12 @@ func (h *harness) newTransport(id topology.NodeID) *transport.Transport {
 			return linkConnection{dialed, h}, nil
 		}
 		return dialed, err
+	}
+	if listen := options.Listen; id.GetSite() == clusterA {
+		options.Listen = func(address string) (net.Listener, error) {
+			listener, err := listen(address)
+			return replyListener{listener, h}, err
+		}
 	}
 	return require.Value(transport.New(options))
 }

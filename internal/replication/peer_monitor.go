@@ -90,7 +90,11 @@ func (m *peerMonitor) isAvailable(id topology.ShardID, replicas []topology.NodeI
 func (s *Service) runPeerMonitor() {
 	for wait.Sleep(s.context, probeInterval) == nil {
 		s.peers.beginRound()
-		if configuration := s.options.GetConfiguration(); s.mayPull(configuration) {
+		configuration := s.options.GetConfiguration()
+		if configuration.HasUndrainedEpoch() {
+			s.connectToPeers(configuration)
+		}
+		if s.mayPull(configuration) {
 			s.sendProbes(configuration)
 		} else {
 			s.peers.forgetPeers()
@@ -98,19 +102,32 @@ func (s *Service) runPeerMonitor() {
 	}
 }
 
-// sendProbes probes the peer's replicas of every shard that this node replicates. That keeps the
-// connections of pullLane open, so a pull needs no handshake after a change of leader in either cluster.
-func (s *Service) sendProbes(configuration *control.Configuration) {
-	var nodes []topology.NodeID
+// listPeerNodes returns the peer's replicas of every shard that this node replicates.
+func (s *Service) listPeerNodes(configuration *control.Configuration) (nodes []topology.NodeID) {
 	for _, group := range s.options.Host.ListGroups() {
 		if id := group.GetID(); !id.IsControl() {
 			nodes = append(nodes, configuration.ListPossibleReplicas(s.cluster.GetPeer(), topology.ShardID(id))...)
 		}
 	}
 	slices.Sort(nodes)
+	return slices.Compact(nodes)
+}
+
+// connectToPeers runs the handshakes during the elections of a cluster that has returned. So the first
+// offers, filters and pulls do not wait for three round trips, nor do those after a change of leader.
+func (s *Service) connectToPeers(configuration *control.Configuration) {
+	for _, node := range s.listPeerNodes(configuration) {
+		s.options.Transport.Connect(node, transport.LaneReplication)
+		if s.mayPull(configuration) {
+			s.options.Transport.Connect(node, pullLane)
+		}
+	}
+}
+
+func (s *Service) sendProbes(configuration *control.Configuration) {
 	query := codec.Encode(&pullRequest{Epoch: configuration.Epoch})
-	for _, node := range slices.Compact(nodes) {
-		s.options.Transport.CallAsync(node, pullLane, methodProbe, PeerSilenceLimit, func(payload []byte, err error) {
+	for _, node := range s.listPeerNodes(configuration) {
+		s.options.Transport.CallAsync(node, probeLane, methodProbe, PeerSilenceLimit, func(payload []byte, err error) {
 			if err == nil {
 				s.handleProbeReply(node, payload)
 			}

@@ -61,7 +61,17 @@ type pullRequest struct {
 	Epoch          object.Epoch
 	Key            object.Key
 	ContentVersion object.Version // The sender's. Only a later body is returned.
+	LargeBody      largeBodyRoute // It needs release.VersionSettledKeys.
 }
+
+// largeBodyRoute says what a pull does about an inline body that would not travel with its offer.
+type largeBodyRoute uint8
+
+const (
+	largeBodyAttached largeBodyRoute = iota
+	largeBodyPromoted                // It moves to the front of the content pipeline.
+	largeBodyOmitted                 // Another pull has asked for it.
+)
 
 // probeReply lists the shards for which a node can serve the pulls of the probe's epoch.
 type probeReply struct {

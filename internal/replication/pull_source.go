@@ -80,7 +80,7 @@ func (w *worker) offerPrefixTombstones(ctx context.Context, keys []object.Key) e
 			merge.Offers = append(merge.Offers, shard.Offer{Key: key, Record: *record})
 		}
 	}
-	_, err := w.sendOffers(ctx, request{lane: pullLane}, &merge, nil)
+	_, err := w.sendOffers(ctx, request{lane: probeLane}, &merge, nil)
 	return err
 }
 
@@ -99,7 +99,9 @@ func (w *worker) servePull(ctx context.Context, _ *header, payload []byte) ([]by
 	if err != nil {
 		return nil, err
 	}
-	record, body, err := w.Shard.ReadObject(ctx, query.Key, needsBody)
+	record, body, err := w.Shard.ReadObject(ctx, query.Key, func(record *object.Record) bool {
+		return needsBody(record) && (query.LargeBody == largeBodyAttached || record.Content.Size <= maxAttachedBodySize)
+	})
 	switch {
 	case record == nil && err != nil:
 		return nil, err
@@ -111,7 +113,7 @@ func (w *worker) servePull(ctx context.Context, _ *header, payload []byte) ([]by
 	}
 	if record != nil {
 		unit.Offers = []shard.Offer{{Key: query.Key, Record: *record, HasBody: body != nil}}
-		if body == nil && needsBody(record) {
+		if body == nil && needsBody(record) && (query.LargeBody != largeBodyOmitted || !record.Content.IsInline()) {
 			w.requestPromotion(query.Key, shard.PriorityUrgent)
 		}
 	}

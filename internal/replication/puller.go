@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/bits-and-blooms/bloom/v3"
@@ -20,12 +21,16 @@ import (
 )
 
 const (
-	// pullLane carries only pulls and probes between the clusters during a drain.
-	pullLane = transport.LaneRequest
+	// pullLane carries the pulls whose replies may hold a large body.
+	pullLane = transport.LaneBulk
+	// probeLane carries only short messages between the clusters, so that none waits behind a body.
+	probeLane = transport.LaneRequest
 	// maxPullWait covers an election in the other cluster, and keeps a request under one second.
 	maxPullWait = 950 * time.Millisecond
 	// availabilityCheckInterval is how often a waiting request checks that the peer's shard is still available.
 	availabilityCheckInterval = probeInterval / 4
+	// hedgeDelay is the time after which a pull is repeated on probeLane, so that a delete or a revocation does not wait for bodies.
+	hedgeDelay = maxPullWait / 3
 	// pullTimeout ends a pull for which no request waits any longer.
 	pullTimeout = 15 * time.Second
 	// maxPullsInFlight bounds the memory of one shard's replies. Further pulls wait.
@@ -42,6 +47,8 @@ type puller struct {
 	epoch  object.Epoch // The current one. Only changes of earlier epochs are pulled.
 	keys   staleKeySet
 	slots  chan struct{} // One element per pull that has been sent.
+	// overdueCount is the number of pulls on pullLane that have outlasted maxPullWait. No other joins their queue.
+	overdueCount atomic.Int32
 
 	mutex    sync.Mutex
 	inFlight map[object.Key]*pull
@@ -95,7 +102,7 @@ func (w *worker) updateFilter(ctx context.Context) error {
 	if err := w.waitForPeer(ctx); err != nil {
 		return err
 	}
-	// On pullLane, a filter of megabytes would delay the pulls.
+	// On the lanes of the pulls, a filter of megabytes would delay them.
 	reply, err := w.callPeer(ctx, request{method: methodGetFilter, payload: [][]byte{codec.Encode(&pullRequest{Epoch: p.epoch})}})
 	if err != nil {
 		return err
@@ -190,32 +197,78 @@ func (p *puller) detectStall(start time.Time) {
 }
 
 func (p *puller) runPull(started *pull, query *pullRequest) {
-	start := time.Now()
-	isMerged, err := p.pullObject(query)
-	if err != nil && p.worker.context.Err() == nil {
-		p.worker.LogFailure("pull an object", err)
-	}
-	if started.result = shardrpc.PullIncomplete; isMerged {
+	if started.result = shardrpc.PullIncomplete; p.pullWithHedge(query) {
 		started.result = shardrpc.PullMerged
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if err == nil && time.Since(start) < maxPullWait {
-		p.isStalled, p.lastTimelyPullAt = false, time.Now()
-	}
 	delete(p.inFlight, query.Key)
 	close(started.done)
 }
 
-// pullObject reports whether query.Key shows every change of the peer. If the body is too large, the peer ships it next.
-func (p *puller) pullObject(query *pullRequest) (isMerged bool, err error) {
+// pullWithHedge reports whether query.Key shows every change of the peer. It waits for a large body for at most maxPullWait.
+func (p *puller) pullWithHedge(query *pullRequest) (isMerged bool) {
 	ctx, cancel := context.WithTimeout(p.worker.context, maxPullWait)
 	defer cancel()
-	if wait.AcquireSlot(ctx, p.slots) != nil {
-		return false, shardrpc.ErrOverloaded
+	if err := wait.AcquireSlot(ctx, p.slots); err != nil {
+		p.logFailure(shardrpc.ErrOverloaded)
+		return false
 	}
 	defer func() { <-p.slots }()
 	p.worker.counters.pulls.Add(1)
+	if !p.worker.hasCeilings() {
+		return p.attemptPull(query)
+	}
+	hedge, results := *query, make(chan bool, 2)
+	if p.overdueCount.Load() > 0 {
+		hedge.LargeBody = largeBodyPromoted
+		return p.attemptPull(&hedge)
+	}
+	p.worker.startGoroutine(func() {
+		overdueTimer := time.AfterFunc(maxPullWait, func() { p.overdueCount.Add(1) })
+		if results <- p.attemptPull(query); !overdueTimer.Stop() {
+			p.overdueCount.Add(-1)
+		}
+	})
+	for hedgeTimer := time.After(hedgeDelay); ; {
+		select {
+		case isMerged = <-results:
+			return isMerged
+		case <-ctx.Done():
+			return false
+		case <-hedgeTimer:
+			hedge.LargeBody = largeBodyOmitted
+			p.worker.startGoroutine(func() {
+				if p.attemptPull(&hedge) {
+					results <- true
+				}
+			})
+		}
+	}
+}
+
+// attemptPull runs pullObject, and ends a stall if that succeeds in time.
+func (p *puller) attemptPull(query *pullRequest) (isMerged bool) {
+	start := time.Now()
+	isMerged, err := p.pullObject(query)
+	if err != nil {
+		p.logFailure(err)
+	} else if time.Since(start) < maxPullWait {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.isStalled, p.lastTimelyPullAt = false, time.Now()
+	}
+	return isMerged
+}
+
+func (p *puller) logFailure(err error) {
+	if p.worker.context.Err() == nil {
+		p.worker.LogFailure("pull an object", err)
+	}
+}
+
+// pullObject reports whether query.Key shows every change of the peer. If the body is too large, the peer ships it next.
+func (p *puller) pullObject(query *pullRequest) (isMerged bool, err error) {
 	next := query
 	for range maxPullRoundTrips {
 		pulled, err := p.mergePeerUnit(next)
@@ -239,7 +292,7 @@ func (p *puller) pullObject(query *pullRequest) (isMerged bool, err error) {
 		if len(pulled.keys) == 0 || key == pulled.keys[0] {
 			break
 		}
-		next = &pullRequest{Epoch: p.epoch, Key: key}
+		next = &pullRequest{Epoch: p.epoch, Key: key, LargeBody: query.LargeBody}
 	}
 	return false, nil
 }
@@ -275,7 +328,11 @@ func (p *puller) mergePeerUnit(query *pullRequest) (pulled pulledUnit, err error
 	// A user waits, so neither the peer's read nor the merge queues behind the drain.
 	ctx, cancel := context.WithTimeout(scheduler.WithClass(p.worker.context, scheduler.ClassUser), pullTimeout)
 	defer cancel()
-	reply, err := p.worker.callPeer(ctx, request{method: methodPull, lane: pullLane, payload: [][]byte{codec.Encode(query)}})
+	lane := pullLane
+	if query.LargeBody != largeBodyAttached {
+		lane = probeLane
+	}
+	reply, err := p.worker.callPeer(ctx, request{method: methodPull, lane: lane, payload: [][]byte{codec.Encode(query)}})
 	if err != nil {
 		return pulled, err
 	}

@@ -22,6 +22,8 @@ const (
 	urgentRoundInterval = 20 * time.Millisecond
 	// maxSteadyRoundLength is the number of entries above which a round follows an outage.
 	maxSteadyRoundLength = 2048
+	// An interrupted round joins the next if that is minRoundRatio times as long, so that a backlog does not wait for its end.
+	minRoundRatio = 8
 	// copyBatchLength is the number of records that one round adds for a rebuilt peer.
 	copyBatchLength = 4096
 )
@@ -39,6 +41,7 @@ const (
 // round is one attempt to ship the claimed entries in [from, to). Its passes share one window, so none waits for the answers to another.
 type round struct {
 	from, to  uint64
+	startedAt time.Time
 	window    *batchWindow
 	tasks     *errgroup.Group
 	loadSlots chan struct{}
@@ -46,7 +49,7 @@ type round struct {
 
 	// These belong to sendBatches.
 	taken        bitset.BitSet // By offset from from: the entries that an early pass has offered, in this round or with a result in an earlier one.
-	offeredCount uint64
+	offeredCount uint64        // By passBodies and passFinal.
 }
 
 func (r *round) isTaken(entry *shard.DirtyEntry) bool {
@@ -87,14 +90,14 @@ func (w *worker) runRound(ctx context.Context, window *batchWindow) (isCopying b
 	if err != nil || head == tail {
 		return isCopying, err
 	}
-	if head == claimed {
-		if err := w.Commit(ctx, &shard.Acknowledge{From: head, To: head}); err != nil {
+	if claimsAll := head < claimed && tail-claimed > max(minRoundRatio*(claimed-head), maxSteadyRoundLength) && w.hasCeilings(); claimsAll || head == claimed {
+		if err := w.Commit(ctx, &shard.Acknowledge{From: head, To: head, ClaimsAll: claimsAll}); err != nil {
 			return isCopying, err
 		}
 		head, claimed, _ = w.Shard.GetDirtyRange()
 	}
 
-	r := &round{from: head, to: claimed, window: window, loadSlots: make(chan struct{}, maxBatchesLoading), batches: make(chan *offerBatch, maxBatchesInFlight)}
+	r := &round{from: head, to: claimed, startedAt: time.Now(), window: window, loadSlots: make(chan struct{}, maxBatchesLoading), batches: make(chan *offerBatch, maxBatchesInFlight)}
 	r.tasks, ctx = errgroup.WithContext(ctx)
 	r.tasks.Go(func() error { return w.acknowledgeBatches(ctx, r) })
 	r.tasks.Go(func() error {
@@ -137,7 +140,8 @@ func (w *worker) sendPass(ctx context.Context, r *round, current pass, from uint
 	var readEpoch object.Epoch
 	var batch *offerBatch
 	for ; from < r.to; from = batch.end {
-		if err := wait.AcquireSlot(ctx, r.window.slots); err != nil {
+		class, err := w.admitBatch(ctx, r, current)
+		if err != nil {
 			return err
 		}
 		if epoch := w.Shard.GetEpoch(); reader == nil || epoch != readEpoch { // What was read ahead may lack the ended epoch's last changes.
@@ -152,9 +156,12 @@ func (w *worker) sendPass(ctx context.Context, r *round, current pass, from uint
 		for index := 0; current != passFinal && index < len(objects); index++ {
 			r.taken.Set(uint(objects[index].Entry.Position - r.from))
 		}
+		if current != passRecords {
+			r.offeredCount += uint64(len(objects))
+		}
 		batch.end = reader.GetPosition()
 		r.batches <- batch
-		if err := w.startBatch(scheduler.WithClass(ctx, w.selectBatchClass(r, len(objects))), r, batch, reader, objects); err != nil {
+		if err := w.startBatch(scheduler.WithClass(ctx, class), r, batch, reader, objects); err != nil {
 			return err
 		}
 	}
@@ -173,15 +180,4 @@ func (r *round) makeFilter(current pass, onTaken func(*shard.DirtyEntry)) shard.
 		}
 	}
 	return filter
-}
-
-// selectBatchClass returns the class of the next objectCount offers of r. A backlog must not grow, so
-// only the offers that exceed the entries added since the start of r are a drain's.
-func (w *worker) selectBatchClass(r *round, objectCount int) scheduler.Class {
-	_, _, tail := w.Shard.GetDirtyRange()
-	r.offeredCount += uint64(objectCount)
-	if r.to-r.from <= maxSteadyRoundLength || r.offeredCount-uint64(objectCount) < tail-r.to {
-		return scheduler.ClassIngest
-	}
-	return scheduler.ClassDrain
 }

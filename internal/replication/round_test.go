@@ -1,16 +1,18 @@
 package replication
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/release"
+	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 )
 
-const newKeyCount, correctedKeyCount = 1200, 150
+const newKeyCount, correctedKeyCount = maxSteadyRoundLength, 150
 
 // startMixedDrain fails over with a backlog of new keys, then overwrites, then deletes and revocations.
 // It returns the versions of the overwrites, and of the changes that need no body.
@@ -90,5 +92,48 @@ func TestNewLeadersRepeatNoAcknowledgedCorrection(t *testing.T) {
 		if count := h.getWorker(clusterA).counters.offersSent.Load(); count > newKeyCount {
 			t.Errorf("the new leader has offered %d records, expected at most the %d new keys", count, newKeyCount)
 		}
+	})
+}
+
+func TestCorrectionsDoNotWaitForAnInterruptedRound(t *testing.T) {
+	runHarness(t, func(h *harness) {
+		const interruptedCount = 100
+		h.writeVersion = release.MaxClusterVersion
+		h.uploadObject("deleted", 8)
+		h.requireConvergence()
+		resume := h.suspendOffers(clusterA)
+		h.uploadObjects("interrupted/", interruptedCount, thumbnailSize)
+		sender := h.getWorker(clusterA)
+		head, _, _ := sender.Shard.GetDirtyRange()
+		h.requireNoError(sender.Commit(h.t.Context(), &shard.Acknowledge{From: head, To: head}))
+		h.uploadObjects("new/", maxSteadyRoundLength, 8)
+		version := h.deleteObject("deleted")
+		h.linkRate.SetLimit(interruptedCount * thumbnailSize / 10)
+		h.network.Heal()
+		resume()
+		h.requireShippedWithin(2*time.Second, "deleted", version)
+		h.finishDrain()
+	})
+}
+
+func TestCatchUpYieldsToADrainButShrinks(t *testing.T) {
+	runHarness(t, func(h *harness) {
+		const catchUpCount = 3 * maxSteadyRoundLength
+		h.startMixedDrain()
+		probe := h.getWorker(clusterB).peerProbe
+		probe <- struct{}{}
+		time.Sleep(2 * roundInterval)
+		h.uploadObjects("catch-up/", catchUpCount, 8)
+		<-probe
+		var backlogs []int64
+		for step := range 5 {
+			h.uploadObjects(fmt.Sprint("load", step, "/"), 400, 8)
+			time.Sleep(time.Second)
+			backlogs = append(backlogs, h.getBacklog(clusterB))
+		}
+		if first, last := backlogs[0], backlogs[len(backlogs)-1]; first >= catchUpCount || last >= first || last < catchUpCount/3 || h.getBacklog(clusterA) == 0 {
+			t.Errorf("the backlog of b was %v beside the drain, expected it to fall slowly from %d", backlogs, catchUpCount)
+		}
+		h.finishDrain()
 	})
 }

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -93,6 +94,16 @@ type Acknowledge struct {
 	FirstDeferred object.Version
 	Offered       []OfferedEntry // Set by AddOffered.
 	EarlyCount    uint64         // The number of calls of AddEarlyResult.
+	// ClaimsAll claims the other entries although claimed ones remain. It needs release.VersionSettledKeys.
+	ClaimsAll bool
+}
+
+// GetClusterVersion implements release.VersionedCommand.
+func (a *Acknowledge) GetClusterVersion() release.ClusterVersion {
+	if a.ClaimsAll || a.EarlyCount > 0 {
+		return release.VersionSettledKeys
+	}
+	return release.VersionInitial
 }
 
 // OfferedEntry holds the versions of the record that was offered for the superseded entry at Position.
@@ -179,7 +190,7 @@ func (a *Acknowledge) apply(tx *transaction) (any, error) {
 	tx.deleteDirtyPages(a.From, a.To)
 	tx.deleteEarlyResults(a.To)
 	state.Dirty.Head = a.To
-	if a.To == state.Claimed {
+	if a.To == state.Claimed || a.ClaimsAll {
 		state.Claimed = state.Dirty.Tail
 	}
 	if a.To == a.From || state.Dirty.isEmpty() {

@@ -18,8 +18,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Acknowledge) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint64(o, z.From)
 	o = msgp.AppendUint64(o, z.To)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Deferred)))
@@ -68,6 +68,7 @@ func (z *Acknowledge) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, z.EarlyCount)
+	o = msgp.AppendBool(o, z.ClaimsAll)
 	return
 }
 
@@ -309,6 +310,14 @@ func (z *Acknowledge) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ClaimsAll, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ClaimsAll")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -335,7 +344,7 @@ func (z *Acknowledge) Msgsize() (s int) {
 	for za0003 := range z.Offered {
 		s += 1 + msgp.Uint64Size + z.Offered[za0003].Versions.Msgsize()
 	}
-	s += msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

@@ -12,7 +12,7 @@ import (
 // reads and offers the records, then acknowledges a prefix of the queue. A
 // change to an object whose entry is claimed adds a new entry, because the
 // offer may have been read already. An object therefore has at most two
-// entries per epoch, and an acknowledgement costs one command however many it clears.
+// entries per epoch, and one more for each Acknowledge.ClaimsAll, and an acknowledgement costs one command however many it clears.
 
 // ChangeStamp describes the oldest change that a dirty entry stands for.
 type ChangeStamp struct {
@@ -128,6 +128,11 @@ func (tx *transaction) enqueueDirty(entry DirtyEntry) error {
 func (s *Shard) GetDirtyRange() (head, claimed, tail uint64) {
 	state := s.published.Load()
 	return state.Dirty.Head, state.Claimed, state.Dirty.Tail
+}
+
+// GetOldestDirtyEpoch returns the epoch of the entry at the head of the dirty list, which must not be empty.
+func (s *Shard) GetOldestDirtyEpoch() object.Epoch {
+	return s.published.Load().OldestDirty.Version.Epoch
 }
 
 // GetCorrectedEnd returns the position below which the peer has answered every correction without an attached body.

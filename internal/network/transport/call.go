@@ -15,6 +15,11 @@ func (t *Transport) Send(to topology.NodeID, lane Lane, method Method, parts ...
 	return err == nil
 }
 
+// Connect starts to open the connection of lane to another node, unless that is open or has just failed. It never blocks.
+func (t *Transport) Connect(to topology.NodeID, lane Lane) {
+	_, _ = t.getConnection(to, lane) // The next request reports a failure.
+}
+
 // Call sends a request and waits for the reply, which the caller owns. It fails
 // at once if the peer is known to be down. See ErrNotSent for the outcome of a
 // failed call.

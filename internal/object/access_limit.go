@@ -36,6 +36,25 @@ func (r *Record) GetAccess() AccessLimit {
 	return AccessLimit{Owner: r.Content.Owner, Grants: r.ACL.Grants, Tags: Tags{Values: r.Tags.Values, Alternatives: r.Tags.Alternatives}}
 }
 
+// GetLastCurrentAccess returns a limit that permits no access by a tag that r refused when it was last the current version.
+// It has the present grants.
+func (r *Record) GetLastCurrentAccess() AccessLimit {
+	access := r.GetAccess()
+	earlier := access
+	earlier.UnknownTagNames, earlier.AreTagsUnknown = r.Tags.ChangedNames, !r.HasContent() || slices.Contains(r.Tags.ChangedNames, "")
+	return access.Intersect(&earlier)
+}
+
+// ListChangedTagNames returns Tags.ChangedNames for an edit that gives r, which is not the current version, the tags values.
+func (r *Record) ListChangedTagNames(values []Pair) []string {
+	earlier := r.GetLastCurrentAccess()
+	common := earlier.Intersect(&AccessLimit{Tags: Tags{Values: values}})
+	if common.AreTagsUnknown {
+		return []string{""}
+	}
+	return common.UnknownTagNames
+}
+
 // Restricts reports whether some bucket could permit an access under other and refuse it under l.
 func (l *AccessLimit) Restricts(other *AccessLimit) bool {
 	restrictsTags := !other.AreTagsUnknown && (l.AreTagsUnknown || !l.hasSameTags(other))

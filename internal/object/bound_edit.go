@@ -64,7 +64,7 @@ func (f *Fields) GetLatestVersion() Version {
 // HasUnboundValues reports whether EraseUnboundValues would change r.
 func (r *Record) HasUnboundValues() bool {
 	fields := r.Unbound
-	return fields != nil && (len(fields.Headers.Values) > 0 || len(fields.Tags.Values) > 0 || len(fields.Tags.Alternatives) > 0 ||
+	return fields != nil && (len(fields.Headers.Values) > 0 || len(fields.Tags.Values) > 0 || len(fields.Tags.Alternatives) > 0 || len(fields.Tags.ChangedNames) > 0 ||
 		len(fields.ACL.Grants) > 0 && fields.ACL.Delegation == nil)
 }
 
@@ -72,7 +72,7 @@ func (r *Record) HasUnboundValues() bool {
 // an ACL with a Delegation, from which a merge derives the grants again. No content beneath those versions may arrive afterwards.
 func (r *Record) EraseUnboundValues() {
 	erased := *r.Unbound
-	if erased.Headers.Values, erased.Tags.Values, erased.Tags.Alternatives = nil, nil, nil; erased.ACL.Delegation == nil {
+	if erased.Headers.Values, erased.Tags.Values, erased.Tags.Alternatives, erased.Tags.ChangedNames = nil, nil, nil, nil; erased.ACL.Delegation == nil {
 		erased.ACL.Grants = nil
 	}
 	r.Unbound = &erased

@@ -105,6 +105,9 @@ type Tags struct {
 	// Alternatives holds other tag sets that a single store might have given this version, if a merge could not decide whether a write
 	// of tags applies to it. Reads show Values, but a policy or a lifecycle rule must accept each set. The slices are immutable.
 	Alternatives [][]Pair
+	// ChangedNames holds the sorted names of the tags that edits have changed since the version was last current. It is immutable.
+	// The empty name stands for all names.
+	ChangedNames []string
 }
 
 // Pair is one header or tag.

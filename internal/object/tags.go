@@ -34,13 +34,16 @@ const (
 	plainTagsLength       = 2
 	extendedTagsLength    = 3
 	alternativeTagsLength = 4
+	changedTagsLength     = 5
 	maxTagCount           = 65536 // The limit of every generated array decoder.
 )
 
 // MarshalMsg implements msgp.Marshaler.
 func (t *Tags) MarshalMsg(data []byte) (_ []byte, err error) {
 	length := uint32(plainTagsLength)
-	if len(t.Alternatives) > 0 {
+	if len(t.ChangedNames) > 0 {
+		length = changedTagsLength
+	} else if len(t.Alternatives) > 0 {
 		length = alternativeTagsLength
 	} else if t.BaseVersion != (Version{}) {
 		length = extendedTagsLength
@@ -51,11 +54,17 @@ func (t *Tags) MarshalMsg(data []byte) (_ []byte, err error) {
 	if err == nil && length >= extendedTagsLength {
 		data, err = t.BaseVersion.MarshalMsg(data)
 	}
-	if length == alternativeTagsLength {
+	if length >= alternativeTagsLength {
 		data = msgp.AppendArrayHeader(data, uint32(len(t.Alternatives)))
 	}
 	for index := 0; index < len(t.Alternatives) && err == nil; index++ {
 		data, err = appendTagSet(data, t.Alternatives[index])
+	}
+	if length == changedTagsLength {
+		data = msgp.AppendArrayHeader(data, uint32(len(t.ChangedNames)))
+	}
+	for _, name := range t.ChangedNames {
+		data = msgp.AppendString(data, name)
 	}
 	return data, err
 }
@@ -70,9 +79,9 @@ func appendTagSet(data []byte, values []Pair) (_ []byte, err error) {
 
 // UnmarshalMsg implements msgp.Unmarshaler. It reuses the memory of Values.
 func (t *Tags) UnmarshalMsg(data []byte) ([]byte, error) {
-	t.BaseVersion, t.Alternatives = Version{}, nil
+	t.BaseVersion, t.Alternatives, t.ChangedNames = Version{}, nil, nil
 	length, data, err := msgp.ReadArrayHeaderBytes(data)
-	if err == nil && (length < plainTagsLength || length > alternativeTagsLength) {
+	if err == nil && (length < plainTagsLength || length > changedTagsLength) {
 		err = msgp.ArrayError{Wanted: plainTagsLength, Got: length}
 	}
 	if err == nil {
@@ -84,11 +93,17 @@ func (t *Tags) UnmarshalMsg(data []byte) ([]byte, error) {
 	if err == nil && length >= extendedTagsLength {
 		data, err = t.BaseVersion.UnmarshalMsg(data)
 	}
-	if err == nil && length == alternativeTagsLength {
+	if err == nil && length >= alternativeTagsLength {
 		data, err = readArrayLength(data, &t.Alternatives)
 	}
 	for index := 0; index < len(t.Alternatives) && err == nil; index++ {
 		data, err = readTagSet(data, &t.Alternatives[index])
+	}
+	if err == nil && length == changedTagsLength {
+		data, err = readArrayLength(data, &t.ChangedNames)
+	}
+	for index := 0; index < len(t.ChangedNames) && err == nil; index++ {
+		t.ChangedNames[index], data, err = msgp.ReadStringBytes(data)
 	}
 	return data, err
 }
@@ -116,7 +131,10 @@ func readArrayLength[Element any](data []byte, elements *[]Element) ([]byte, err
 
 // Msgsize implements msgp.Sizer.
 func (t *Tags) Msgsize() int {
-	size := 1 + t.Version.Msgsize() + computeTagSetSize(t.Values) + t.BaseVersion.Msgsize() + msgp.ArrayHeaderSize
+	size := 1 + t.Version.Msgsize() + computeTagSetSize(t.Values) + t.BaseVersion.Msgsize() + 2*msgp.ArrayHeaderSize
+	for _, name := range t.ChangedNames {
+		size += msgp.StringPrefixSize + len(name)
+	}
 	for _, values := range t.Alternatives {
 		size += computeTagSetSize(values)
 	}

@@ -19,10 +19,11 @@ func TestBaseVersionOfTagsIsEncodedAndReset(t *testing.T) {
 	}
 }
 
-func TestAlternativeTagsAreEncodedAndReset(t *testing.T) {
+func TestAlternativeTagsAndChangedNamesAreEncodedAndReset(t *testing.T) {
 	var decoded Tags
-	for _, alternatives := range [][][]Pair{{nil, {{Name: "shared", Value: "yes"}}}, nil} {
-		tags := Tags{Values: []Pair{{Name: "shared", Value: "no"}}, Alternatives: alternatives}
+	alternatives, names := [][]Pair{nil, {{Name: "shared", Value: "yes"}}}, []string{"album", "shared"}
+	for _, tags := range []Tags{{Alternatives: alternatives, ChangedNames: names}, {Alternatives: alternatives}, {ChangedNames: names}, {}} {
+		tags.Values = []Pair{{Name: "shared", Value: "no"}}
 		data, err := tags.MarshalMsg(nil)
 		if len(data) > tags.Msgsize() {
 			t.Errorf("the encoding has %d bytes, expected at most Msgsize = %d", len(data), tags.Msgsize())

@@ -170,7 +170,7 @@ func (p *ceilingPlan) limitVersion(row *recordRow, replacement *Offer) {
 }
 
 // computeAccessBeforeEdits returns the access to the current version without the peer's edits that this merge brings, and the
-// latest of those. They may follow the version's replacement. If the version arrives with them, what they overwrote is unknown.
+// latest of those. They may follow the version's replacement. If the version arrives with them, the grants and the tags that they changed are unknown.
 func (p *ceilingPlan) computeAccessBeforeEdits(replacement *Offer) (access object.AccessLimit, latestEdit object.Version) {
 	before, after := &p.before.current.Record, &p.after.current.Record
 	isEditOfPeer := func(version object.Version) bool {
@@ -181,7 +181,12 @@ func (p *ceilingPlan) computeAccessBeforeEdits(replacement *Offer) (access objec
 		access.Grants, latestEdit = nil, version
 	}
 	if version := after.Tags.Version; isEditOfPeer(version) {
-		access.Tags, access.AreTagsUnknown, latestEdit = object.Tags{}, true, object.MaxVersion(latestEdit, version)
+		tagLimit := after.GetLastCurrentAccess()
+		if after.GetDerivedRegisters().Has(object.TagsRegister) { // The target of a key edit may be the replacement.
+			tagLimit = object.AccessLimit{AreTagsUnknown: true}
+		}
+		access.Tags, access.AreTagsUnknown, access.UnknownTagNames = tagLimit.Tags, tagLimit.AreTagsUnknown, tagLimit.UnknownTagNames
+		latestEdit = object.MaxVersion(latestEdit, version)
 	}
 	switch {
 	case before.HasContent() && before.Content.GetOrigin() == after.Content.GetOrigin():

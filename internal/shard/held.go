@@ -109,7 +109,7 @@ func selectHeldFields(record *object.Record) object.Record {
 		unbound.Headers.Values = nil
 	}
 	if unbound.Tags.Version == record.Content.Version {
-		unbound.Tags.Values, unbound.Tags.Alternatives = nil, nil
+		unbound.Tags = object.Tags{Version: unbound.Tags.Version}
 	}
 	if unbound.GetLatestVersion() != (object.Version{}) {
 		held.Unbound = &unbound

@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -14,7 +15,6 @@ import (
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/release"
-	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -204,17 +204,29 @@ func TestCeilingKeepsADenyStatementThatAnIntersectedLimitMatches(t *testing.T) {
 }
 
 func TestCeilingOfAVersionThatArrivesWithATagEditIgnoresADenyStatementThatNoVersionMatches(t *testing.T) {
+	for _, writes := range []string{"put-public put-chunked-public tag@2", "put-public tag put-chunked-public", "put-public tag put-chunked-public tag@2"} {
+		synctest.Test(t, func(t *testing.T) {
+			e := startUndrainedHistory(t, "enable | put-deferred-public send "+writes+" to-standby@1", 0)
+			e.setPolicy("Deny", `"s3:GetObject"`, `{"StringEquals": {"s3:ExistingObjectTag/quarantine": "true"}}`)
+			if current, _ := e.readAccess(topology.ClusterB); current.body != 2 {
+				t.Fatalf("after %q cluster B shows %v, expected the second upload", writes, current)
+			}
+			if status := e.getAnonymousStatus(); status != http.StatusOK {
+				t.Errorf("after %q the status is %d, expected 200", writes, status)
+			}
+			e.finishReplication()
+		})
+	}
+}
+
+// The second upload has the denied tag while it is current, and loses it afterwards.
+func TestCeilingKeepsADenyStatementThatAnOverwrittenTagMatches(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		e := startUndrainedHistory(t, "enable | put-deferred-public send put-public put-chunked-public tag@2 to-standby@1", 0)
-		e.setPolicy("Deny", `"s3:GetObject"`, `{"StringEquals": {"s3:ExistingObjectTag/quarantine": "true"}}`)
-		if current, _ := e.readAccess(topology.ClusterB); current.body != 2 {
-			t.Fatalf("cluster B shows %v, expected the second upload", current)
-		}
-		var refusal error
-		if status := e.getAnonymousStatus(); status != http.StatusOK {
-			refusal = fmt.Errorf("the status is %d, expected 200", status)
+		e := startUndrainedHistory(t, "enable | put-deferred-public send put-public tag put-chunked-public tag@2 to-standby@1", 0)
+		e.setPolicy("Deny", `"s3:GetObject"`, `{"StringEquals": {"s3:ExistingObjectTag/`+labelName+`": "`+strconv.Itoa(e.writes[len(e.writes)-3].label)+`"}}`)
+		if status := e.getAnonymousStatus(); status != http.StatusForbidden {
+			t.Errorf("the status is %d, expected 403", status)
 		}
 		e.finishReplication()
-		knownbug.ExpectFailure(t, "access7-03", refusal)
 	})
 }

@@ -13,7 +13,7 @@ An edit by version ID reached it ([client5-04](bug-client5-04.md)), and a later 
 **Design.** Merging is unchanged. In the same commit the receiver stores an `accessCeiling`, and authorization needs the record and each limit. The limits are:
 
 - the owner, grants and tags of the sender's current version, or nothing but the bucket's owner if the shown version is removed;
-- what the shown version permitted before the unit's edits. If it arrives together with edits, it has no grant or unknown tags;
+- what the shown version permitted before the unit's edits. If it arrives together with edits, it has no grant, and the tags that changed after its replacement are unknown;
 - each key edit of the unit, because its target may be the missing version;
 - the pending record that the merge may replace. This also keeps a denial from before the upgrade.
 

@@ -95,9 +95,10 @@ type committedWrite struct {
 	mayHaveVersions, mayBeUnsettled bool
 	derivesTarget                   bool // It is an edit in a strict, versioned bucket.
 	// reset is the self-copy that made a shared object private, if this write is that copy, repeats it, or restates the grants that it removed.
-	reset              *committedWrite
-	hasFoundStrictEdit bool // The found ACL is that of a write of this epoch with derivesTarget, which found the same version.
-	losesGrants        bool // See describeCommittedCopy.
+	reset *committedWrite
+	// The found ACL, or the found tags, are those of a write of this epoch with derivesTarget, which found the same version.
+	hasFoundStrictACL, hasFoundStrictTags bool
+	losesGrants                           bool // See describeCommittedCopy.
 }
 
 type singleStore struct {
@@ -210,6 +211,9 @@ func (s *singleStore) applySelfCopy(w *committedWrite) {
 		} else if w.replacesTags {
 			added.tags, added.alternativeTags = w.label, 0
 		}
+		if mayBeStale && w.hasFoundStrictTags && !w.replacesTags {
+			added.tags, added.alternativeTags = w.found.tags, 0
+		}
 		if !mayBeStale {
 			added.origin, added.aclVersion = w.label, w.version
 		}
@@ -295,7 +299,7 @@ func (s *singleStore) restrictVersions(first, end int, w *committedWrite) {
 // setsACL holds an exception: a self-copy that restates the grants which it found does not grant them again.
 // Nor does one that restates those which the drain has just replaced. It does if a strict edit of its epoch gave them.
 func (w *committedWrite) setsACL() bool {
-	adoptsGrants := w.hasFoundStrictEdit && w.addedID.Source != object.Version{}
+	adoptsGrants := w.hasFoundStrictACL && w.addedID.Source != object.Version{}
 	return w.action == actionSetACL || (w.action == actionCopy && !w.losesGrants && (w.acl == aclPrivate || w.acl != w.found.acl || adoptsGrants))
 }
 

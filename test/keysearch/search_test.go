@@ -69,7 +69,7 @@ var spaces = []space{
 	{"multipart-copies", []string{"put-public tag", "enable put-public", "put-public suspend"}, "put-private delete set-private tag multipart-copy-private multipart-copy-public", bounds{}},
 	{"resets", []string{"put-public", "enable put-public", "put-public suspend"}, "put-private put-public set-private copy-private document-public", bounds{3, 2, 1}},
 	{"strict-edits", []string{"enable put-private", "enable put-public put-public", "put-public enable", "enable put-private suspend put-public"}, "put-deferred-private delete delete@1 set-private@1 copy-public strict-set-private strict-set-public strict-set-guest strict-tag", bounds{2, 2, 1}},
-	{"strict-siblings", []string{"enable put-private"}, "copy-public strict-set-public strict-set-guest", bounds{3, 2, 2}},
+	{"strict-siblings", []string{"enable put-private"}, "copy-public strict-set-public strict-tag", bounds{3, 2, 2}},
 	{"digests", []string{"put-public", "enable put-public", "put-public suspend"}, "put-public copy-public digest-copy-public digest-copy-private", bounds{3, 2, 1}},
 }
 

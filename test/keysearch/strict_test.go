@@ -25,3 +25,13 @@ func TestSelfCopyKeepsAGrantThatAStrictEditGaveItsSibling(t *testing.T) {
 		})
 	}
 }
+
+// The key edit waits for the body of the version that it found, and the copy does not.
+func TestSelfCopyArrivesWithTheTagsThatAStrictEditGaveItsSource(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := parseCandidate("put-public enable | put-deferred-private failover strict-set-guest failover strict-tag copy-public")
+		if found := startDeployment(t).runHistory(c.setup, c.steps, false).violation; found != nil {
+			t.Errorf("%q violates %s: %s", c, found.property, found.detail)
+		}
+	})
+}

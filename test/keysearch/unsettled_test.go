@@ -26,9 +26,12 @@ func startDeploymentAt(t *testing.T, clusterVersion release.ClusterVersion) *dep
 
 // describeUnsettledWrite sets the fields of w that follow from the epoch and from w.found.
 func (e *execution) describeUnsettledWrite(w *committedWrite) {
-	w.hasFoundStrictEdit = slices.ContainsFunc(e.writes, func(other *committedWrite) bool {
-		return other.derivesTarget && other.epoch == e.control.configuration.Load().Epoch && other.version == w.found.aclVersion && other.found.hasSameContent(w.found)
-	})
+	for _, other := range e.writes {
+		if other.derivesTarget && other.epoch == e.control.configuration.Load().Epoch && other.found.hasSameContent(w.found) {
+			w.hasFoundStrictACL = w.hasFoundStrictACL || other.version == w.found.aclVersion
+			w.hasFoundStrictTags = w.hasFoundStrictTags || other.label == w.found.tags
+		}
+	}
 	configuration := e.control.configuration.Load()
 	w.epoch, w.mayHaveVersions = configuration.Epoch, w.versioning != "" || configuration.HasUndrainedSkippedEpoch()
 	if configuration.ClusterVersion < release.VersionSettledKeys {

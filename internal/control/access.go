@@ -7,6 +7,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/bucket/policy"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
 )
 
 // ObjectOwnership is S3's name for the ownership controls of a bucket. Without any, it is
@@ -101,6 +102,14 @@ func (s *Submission) ChangesPermissions() bool {
 type SetBucketPolicy struct {
 	Bucket BucketReference
 	Policy *policy.Policy
+}
+
+// GetClusterVersion implements release.VersionedCommand.
+func (s SetBucketPolicy) GetClusterVersion() release.ClusterVersion {
+	if s.Policy.NeedsVersion4Actions() {
+		return release.VersionSettledKeys
+	}
+	return release.VersionInitial
 }
 
 func (s SetBucketPolicy) apply(c *Configuration, _ time.Time) error {

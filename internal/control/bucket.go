@@ -29,6 +29,10 @@ type Bucket struct {
 	FeedID            uint64            `json:"feed_id,omitempty"`            // The CatalogRevision that enabled the change feed; zero without one.
 	IsStrict          bool              `json:"is_strict,omitempty"`          // See ConsistencyStrict.
 
+	Tags []object.Pair `json:"tags,omitempty"`
+	// HasVaryingTransitionSize is set together with Lifecycle, and only reported back.
+	HasVaryingTransitionSize bool `json:"has_varying_transition_size,omitempty"`
+
 	Revisions SettingRevisions `json:"revisions,omitzero"`
 	// PredecessorDate, in Unix seconds, bounds the dates that a deleted bucket of this name gave. It is zero if there was none.
 	PredecessorDate int64 `json:"predecessor_date,omitempty"`

@@ -39,12 +39,16 @@ type CreateBucket struct {
 	Owner     object.UserID
 	Grants    []object.Grant
 	Ownership ObjectOwnership `json:",omitempty"`
+	Tags      []object.Pair   `json:",omitempty"`
 	// StoresEpoch enables Bucket.CreationEpoch. A log entry without it keeps its original effect.
 	StoresEpoch bool `json:",omitempty"`
 }
 
 // GetClusterVersion implements release.VersionedCommand.
 func (b CreateBucket) GetClusterVersion() release.ClusterVersion {
+	if len(b.Tags) > 0 {
+		return release.VersionSettledKeys
+	}
 	if b.StoresEpoch {
 		return release.VersionKeyUnits
 	}
@@ -63,7 +67,7 @@ func (b CreateBucket) apply(c *Configuration, now time.Time) error {
 		return ErrTooManyBuckets
 	}
 	bucket := Bucket{
-		ID: object.BucketID(c.CatalogRevision + 1), Name: b.Name, Owner: b.Owner, CreatedAt: now, Grants: b.Grants, Ownership: b.Ownership,
+		ID: object.BucketID(c.CatalogRevision + 1), Name: b.Name, Owner: b.Owner, CreatedAt: now, Grants: b.Grants, Ownership: b.Ownership, Tags: b.Tags,
 		PredecessorDate: c.RecentDeletions.findLastDate(b.Name), IsStrict: c.Settings.DefaultConsistency == ConsistencyStrict,
 	}
 	if b.StoresEpoch && c.HasUndrainedEpoch() {

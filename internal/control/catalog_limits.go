@@ -33,11 +33,11 @@ func (c *Configuration) checkSettingsSize(bucket *Bucket) error {
 	if growth <= 0 || c.totals.excessSettingsSize+growth <= MaxExcessSettingsSize || c.ClusterVersion == release.VersionInitial {
 		return nil
 	}
-	return newInvalidError("the ACL, policy, CORS rules and lifecycle rules of bucket %q take %d bytes; each bucket may use %d, and the further %d that all buckets share are in use",
+	return newInvalidError("the ACL, policy, tags, CORS rules and lifecycle rules of bucket %q take %d bytes; each bucket may use %d, and the further %d that all buckets share are in use",
 		bucket.Name, bucket.getSettingsSize(), BucketSettingsAllowance, MaxExcessSettingsSize)
 }
 
-// getSettingsSize approximates the memory of Grants, CORS, Policy and Lifecycle.
+// getSettingsSize approximates the memory of Grants, CORS, Policy, Tags and Lifecycle.
 // Commands are refused by it, so it is part of the log's format.
 func (b *Bucket) getSettingsSize() (size int) {
 	const grantOverhead, ruleOverhead, stringOverhead = 24, 128, 16
@@ -48,6 +48,9 @@ func (b *Bucket) getSettingsSize() (size int) {
 		for _, tag := range rule.Filter.Tags {
 			size += 2*stringOverhead + len(tag.Name) + len(tag.Value)
 		}
+	}
+	for _, tag := range b.Tags {
+		size += 2*stringOverhead + len(tag.Name) + len(tag.Value)
 	}
 	for _, grant := range b.Grants {
 		size += grantOverhead + len(grant.Grantee)

@@ -34,6 +34,7 @@ var commandTypes = map[string]reflect.Type{
 	"set_object_ownership":    reflect.TypeFor[SetObjectOwnership](),
 	"set_bucket_lifecycle":    reflect.TypeFor[SetBucketLifecycle](),
 	"set_bucket_feed":         reflect.TypeFor[SetBucketFeed](),
+	"set_bucket_tags":         reflect.TypeFor[SetBucketTags](),
 	"set_bucket_consistency":  reflect.TypeFor[SetBucketConsistency](),
 
 	"create_user":       reflect.TypeFor[CreateUser](),
@@ -86,7 +87,7 @@ var windowedCommands = []reflect.Type{
 	reflect.TypeFor[CreateBucket](), reflect.TypeFor[SetBucketGrants](), reflect.TypeFor[SetBucketCORS](), reflect.TypeFor[BeginBucketDeletion](),
 	reflect.TypeFor[SetBucketVersioning](), reflect.TypeFor[SetBucketPolicy](), reflect.TypeFor[SetPublicAccessBlock](),
 	reflect.TypeFor[SetObjectOwnership](), reflect.TypeFor[SetBucketLifecycle](), reflect.TypeFor[ConfirmBucketCreation](),
-	reflect.TypeFor[SetBucketConsistency](), reflect.TypeFor[SetBucketFeed](),
+	reflect.TypeFor[SetBucketConsistency](), reflect.TypeFor[SetBucketTags](), reflect.TypeFor[SetBucketFeed](),
 }
 
 // Submission is the encoding of a Command on the wire and in the log.

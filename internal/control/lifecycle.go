@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/bucket/lifecycle"
+	"github.com/epochstore/epochstore/internal/release"
 )
 
 // HasLifecycleRules reports whether any bucket has lifecycle rules.
@@ -19,10 +20,21 @@ func (c *Catalog) IterateLifecycleBuckets() iter.Seq[*Bucket] {
 
 // SetBucketLifecycle replaces a bucket's lifecycle rules.
 type SetBucketLifecycle struct {
-	Bucket BucketReference
-	Rules  lifecycle.Rules
+	Bucket                   BucketReference
+	Rules                    lifecycle.Rules
+	HasVaryingTransitionSize bool `json:",omitempty"`
+}
+
+// GetClusterVersion implements release.VersionedCommand.
+func (s SetBucketLifecycle) GetClusterVersion() release.ClusterVersion {
+	if s.HasVaryingTransitionSize {
+		return release.VersionSettledKeys
+	}
+	return release.VersionInitial
 }
 
 func (s SetBucketLifecycle) apply(c *Configuration, _ time.Time) error {
-	return c.updateBucket(s.Bucket, func(bucket *Bucket) { bucket.Lifecycle, bucket.LifecycleRevision = s.Rules, c.CatalogRevision+1 })
+	return c.updateBucket(s.Bucket, func(bucket *Bucket) {
+		bucket.Lifecycle, bucket.HasVaryingTransitionSize, bucket.LifecycleRevision = s.Rules, s.HasVaryingTransitionSize, c.CatalogRevision+1
+	})
 }

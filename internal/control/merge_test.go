@@ -44,7 +44,7 @@ var mergeClasses = map[reflect.Type]fieldClasses{
 	reflect.TypeFor[Settings]():    {merged: []string{"AutomaticFailover", "RepairDelay", "MinDrainRate", "MaxFailoverLag", "Retention", "ErasureDeadline", "DefaultConsistency"}},
 	reflect.TypeFor[EpochRecord](): {combined: []string{"WrittenOffShards"}, kept: []string{"Epoch", "Reason", "State", "ActivatedAt", "DrainedAt", "AbandonedAt", "LatestDate"}},
 	reflect.TypeFor[Bucket](): {
-		merged: []string{"Grants", "CORS", "Versioning", "VersioningRevision", "Policy", "PublicAccessBlock", "Ownership", "Lifecycle", "LifecycleRevision", "IsStrict", "FeedID", "Revisions"},
+		merged: []string{"Grants", "CORS", "Versioning", "VersioningRevision", "Policy", "PublicAccessBlock", "Ownership", "Lifecycle", "LifecycleRevision", "IsStrict", "FeedID", "Tags", "HasVaryingTransitionSize", "Revisions"},
 		kept:   []string{"ID", "Name", "PredecessorDate", "CreationEpoch", "Owner", "CreatedAt"},
 		reset:  []string{"Deleting", "DeletionRevision"},
 	},
@@ -82,7 +82,8 @@ func (s *testState) changeEveryMergedField() {
 		SetBucketGrants{Bucket: photos, Grants: []object.Grant{{Grantee: "ann"}}}, SetBucketCORS{Bucket: photos, Rules: []CORSRule{{ID: "rule"}}},
 		SetBucketVersioning{Bucket: photos, Status: VersioningEnabled}, SetBucketPolicy{Bucket: photos, Policy: public},
 		SetPublicAccessBlock{Bucket: photos, Block: PublicAccessBlock{IsConfigured: true}}, SetObjectOwnership{Bucket: photos, Ownership: ObjectWriter},
-		SetBucketLifecycle{Bucket: photos, Rules: lifecycle.Rules{{IsEnabled: true, Days: 1}}})
+		SetBucketTags{Bucket: photos, Tags: []object.Pair{{Name: "team"}}},
+		SetBucketLifecycle{Bucket: photos, Rules: lifecycle.Rules{{IsEnabled: true, Days: 1}}, HasVaryingTransitionSize: true})
 	s.failOver(b)
 	s.applyCommands(RebuildCluster{Cluster: a, Incarnation: 1, Nodes: nodes[:3], WriteOff: true}, BeginBucketDeletion{Bucket: deleted},
 		ChangeNodes{Add: nodes[3:], Remove: []topology.NodeID{nodes[0].ID}}, RegisterDisks{Disks: []Disk{{ID: topology.NewDiskID(nodes[1].ID, 1), Directory: "/disk"}}})

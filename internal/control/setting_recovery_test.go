@@ -21,7 +21,7 @@ func TestForcedFailoverKeepsTheLatestChangeOfEachSetting(t *testing.T) {
 			s.expectResult(command, nil)
 		}
 	}
-	applyCommands(replaced, SetBucketPolicy{photos, public}, SetBucketLifecycle{photos, lifecycle.Rules{{IsEnabled: true, Days: 1}}},
+	applyCommands(replaced, SetBucketPolicy{photos, public}, SetBucketLifecycle{Bucket: photos, Rules: lifecycle.Rules{{IsEnabled: true, Days: 1}}},
 		SetBucketVersioning{photos, VersioningSuspended}, CreateUser{Name: "alice", Key: key})
 	forced, err := replaced.ForceFailover(b, replaced.ListNodes(b))
 	if err != nil {
@@ -30,15 +30,15 @@ func TestForcedFailoverKeepsTheLatestChangeOfEachSetting(t *testing.T) {
 	applyCommands(replaced, SetPublicAccessBlock{photos, PublicAccessBlock{IsConfigured: true}})
 	staleRecovery := replaced.FindLostBuckets(forced)
 	block := PublicAccessBlock{IsConfigured: true, IgnoresACLs: true}
-	applyCommands(replaced, SetBucketPolicy{photos, nil}, SetBucketLifecycle{photos, nil}, SetBucketVersioning{photos, VersioningEnabled},
-		SetPublicAccessBlock{photos, block}, SetObjectOwnership{photos, ObjectWriter}, RevokeAccessKey{key.ID})
+	applyCommands(replaced, SetBucketPolicy{photos, nil}, SetBucketLifecycle{Bucket: photos, Rules: nil}, SetBucketVersioning{photos, VersioningEnabled},
+		SetPublicAccessBlock{photos, block}, SetObjectOwnership{photos, ObjectWriter}, SetBucketTags{photos, []object.Pair{{Name: "team"}}}, RevokeAccessKey{key.ID})
 
 	s := &testState{forced, t}
 	applyCommands(s, SetObjectOwnership{photos, BucketOwnerEnforced}, replaced.FindLostBuckets(forced))
 	revision := s.CatalogRevision
 	applyCommands(s, staleRecovery, replaced.FindLostBuckets(forced))
 	bucket := s.GetBucket("photos")
-	if bucket.Policy != nil || s.HasLifecycleRules() || bucket.Versioning != VersioningEnabled || bucket.PublicAccessBlock != block || bucket.Ownership != BucketOwnerEnforced {
+	if len(bucket.Tags) != 1 || bucket.Policy != nil || s.HasLifecycleRules() || bucket.Versioning != VersioningEnabled || bucket.PublicAccessBlock != block || bucket.Ownership != BucketOwnerEnforced {
 		t.Errorf("the bucket is %+v, expected the new group's ownership and the replaced group's other settings", bucket)
 	}
 	if s.GetAccessKey(key.ID) != nil {

@@ -12,13 +12,14 @@ import (
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/s3/auth"
 	"github.com/epochstore/epochstore/internal/s3/s3error"
 	"github.com/epochstore/epochstore/internal/s3/s3xml"
 )
 
 var (
 	bucketNamePattern  = regexp.MustCompile(`^[a-z0-9]([a-z0-9-]*[a-z0-9])?(\.[a-z0-9]([a-z0-9-]*[a-z0-9])?)*$`)
-	createBucketSchema = s3xml.Schema{"CreateBucketConfiguration": {"LocationConstraint"}}
+	createBucketSchema = s3xml.Schema{"CreateBucketConfiguration": {"LocationConstraint", "Tags"}, "Tags": {"Tag"}, "Tag": {"Key", "Value"}}
 )
 
 // createBucket accepts any LocationConstraint, as signatures may name any region.
@@ -34,28 +35,40 @@ func createBucket(r *request) error {
 	if err := checkBucketGrants(grants, r.identity.User, ownership); err != nil {
 		return err
 	}
-	if _, err := r.readDocument("CreateBucketConfiguration", createBucketSchema, maxSmallDocumentSize, r.Headers); err != nil {
+	tags, err := r.readCreationTags()
+	if err != nil {
 		return err
 	}
 	if err := r.server.gateway.CheckWritable(r.server.ctx); err != nil {
 		return err
 	}
-	if err := r.submitCreation(grants, ownership); err != nil {
+	if err := r.submitCreation(control.CreateBucket{Name: r.bucketName, Owner: r.identity.User, Grants: grants, Ownership: ownership, Tags: tags}); err != nil {
 		return err
 	}
 	r.addHeader("Location", "/"+r.bucketName)
 	return nil
 }
 
+func (r *request) readCreationTags() ([]object.Pair, error) {
+	document, err := r.readDocument("CreateBucketConfiguration", createBucketSchema, maxTaggingDocumentSize, r.Headers)
+	if err != nil || document == nil || document.FindChild("Tags") == nil {
+		return nil, err
+	}
+	if err := checkRepetitions(document, "Tag"); err != nil {
+		return nil, err
+	}
+	return parseTagElements(document.FindChild("Tags").Children, maxBucketTagCount)
+}
+
 // submitCreation starts again if the user's existing bucket is deleted before it can be compared with the request.
-func (r *request) submitCreation(grants []object.Grant, ownership control.ObjectOwnership) error {
+func (r *request) submitCreation(creation control.CreateBucket) error {
 	const maxAttemptCount = 4
 	for range maxAttemptCount {
-		err := r.server.control.CreateBucket(r.makeChangeContext(), r.bucketName, r.identity.User, grants, ownership)
+		err := r.server.control.CreateBucket(r.makeChangeContext(), creation)
 		if !errors.Is(err, control.ErrBucketOwned) || r.server.options.Region != defaultRegion {
 			return err
 		}
-		if err := r.confirmRepeatedCreation(grants, ownership); !errors.Is(err, gateway.ErrNoSuchBucket) {
+		if err := r.confirmRepeatedCreation(creation); !errors.Is(err, gateway.ErrNoSuchBucket) {
 			return err
 		}
 	}
@@ -65,16 +78,19 @@ func (r *request) submitCreation(grants []object.Grant, ownership control.Object
 // confirmRepeatedCreation lets an owner create a bucket again, as Amazon S3 does
 // in us-east-1. Amazon also resets the ACL. That case is refused here, because
 // clients such as rclone create their bucket before every upload.
-func (r *request) confirmRepeatedCreation(grants []object.Grant, ownership control.ObjectOwnership) error {
+func (r *request) confirmRepeatedCreation(creation control.CreateBucket) error {
 	bucket, err := r.server.gateway.ResolveBucket(r.server.ctx, r.bucketName)
 	if err == nil && bucket.Owner != r.identity.User {
 		return control.ErrBucketExists
 	}
-	if err == nil && !slices.Equal(bucket.Grants, grants) {
+	if err == nil && !slices.Equal(bucket.Grants, creation.Grants) {
 		return s3error.New(s3error.BucketAlreadyOwnedByYou, "You already own the bucket, and it has another ACL. Use PutBucketAcl to change it.")
 	}
-	if err == nil && ownership != "" && ownership != bucket.Ownership {
+	if err == nil && creation.Ownership != "" && creation.Ownership != bucket.Ownership {
 		return s3error.New(s3error.BucketAlreadyOwnedByYou, "You already own the bucket, and it has other ownership controls. Use PutBucketOwnershipControls to change them.")
+	}
+	if err == nil && len(creation.Tags) > 0 && !slices.Equal(auth.Fields(creation.Tags).Sorted(), auth.Fields(bucket.Tags).Sorted()) {
+		return s3error.New(s3error.BucketAlreadyOwnedByYou, "You already own the bucket, and it has other tags. Use PutBucketTagging to change them.")
 	}
 	return err
 }

@@ -74,7 +74,7 @@ func (c *checksumClaim) addTrailers(trailers auth.Fields) (err error) {
 }
 
 func (c *checksumClaim) verifyDigest(actual []byte) error {
-	if c.digest != nil && !bytes.Equal(c.digest, actual) {
+	if len(c.digest) > 0 && !bytes.Equal(c.digest, actual) {
 		return newDigestError(c.algorithm.Header, c.digest, actual)
 	}
 	return nil

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"crypto/md5"
 	"encoding/hex"
 	"strconv"
@@ -115,7 +116,7 @@ func (r *request) verifyParts(elements []s3xml.Element, parts []gateway.Uploaded
 }
 
 // computeObjectChecksum derives the checksum of the object from those of its
-// parts, and verifies it against the client's. kind is the upload's algorithm and type.
+// parts, and verifies it against the client's. kind is the result of parseUploadChecksum.
 func (r *request) computeObjectChecksum(kind object.Checksum, parts []gateway.UploadedPart) (object.Checksum, error) {
 	claim, err := parseChecksumClaim(r.Headers)
 	if err != nil || claim.algorithm == nil && kind.Algorithm == "" {
@@ -130,6 +131,8 @@ func (r *request) computeObjectChecksum(kind object.Checksum, parts []gateway.Up
 	if claimed := r.Headers.Get("x-amz-checksum-type"); claimed != "" && !strings.EqualFold(claimed, getChecksumType(kind)) {
 		return object.Checksum{}, s3error.New(s3error.BadDigest, "x-amz-checksum-type is %q, but the upload has %s.", claimed, getChecksumType(kind))
 	}
+	claimAtCreation := checksumClaim{algorithm: claim.algorithm, digest: kind.Digest}
+	kind.Digest = nil
 	if kind.Composite {
 		hash := claim.algorithm.NewHash()
 		for _, part := range parts {
@@ -141,5 +144,5 @@ func (r *request) computeObjectChecksum(kind object.Checksum, parts []gateway.Up
 			kind.Digest = claim.algorithm.Combine(kind.Digest, part.Checksum, part.Size)
 		}
 	}
-	return kind, claim.verifyDigest(kind.Digest)
+	return kind, cmp.Or(claim.verifyDigest(kind.Digest), claimAtCreation.verifyDigest(kind.Digest))
 }

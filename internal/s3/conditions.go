@@ -139,7 +139,8 @@ func parseRange(header string, size int64) (selected byteRange, isPartial bool, 
 		return byteRange{0, size}, false, nil
 	}
 	if first >= size {
-		return byteRange{}, false, s3error.New(s3error.InvalidRange, "The range %q selects none of the object's %d bytes.", header, size)
+		return byteRange{}, false, s3error.New(s3error.InvalidRange, "The range %q selects none of the object's %d bytes.", header, size).
+			AddDetail("RangeRequested", header).AddDetail("ActualObjectSize", size)
 	}
 	return byteRange{first, min(last, size-1) - first + 1}, true, nil
 }

@@ -88,7 +88,7 @@ func (o *operation) evaluatesPreconditions() bool {
 
 // verifiesDigests reports whether the handler enforces or refuses each digest header.
 func (o *operation) verifiesDigests() bool {
-	return o.method == "PUT" || o.method == "POST" && o.name != "CreateMultipartUpload"
+	return o.method == "PUT" || o.method == "POST"
 }
 
 // verifyEmptyBody requires every digest in headers to be that of zero bytes.

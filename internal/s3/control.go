@@ -26,11 +26,12 @@ type Control interface {
 	HoldForwarding() bool
 	ReleaseForwarding()
 
-	CreateBucket(ctx context.Context, name string, owner object.UserID, grants []object.Grant, ownership control.ObjectOwnership) error
+	CreateBucket(ctx context.Context, creation control.CreateBucket) error
 	SetBucketCORS(ctx context.Context, bucket *control.Bucket, rules []control.CORSRule) error
 	SetBucketGrants(ctx context.Context, bucket *control.Bucket, grants []object.Grant) error
-	SetBucketLifecycle(ctx context.Context, bucket *control.Bucket, rules lifecycle.Rules) (*control.Configuration, error)
+	SetBucketLifecycle(ctx context.Context, bucket *control.Bucket, rules lifecycle.Rules, hasVaryingTransitionSize bool) (*control.Configuration, error)
 	SetBucketPolicy(ctx context.Context, bucket *control.Bucket, replacement *policy.Policy) error
+	SetBucketTags(ctx context.Context, bucket *control.Bucket, tags []object.Pair) error
 	SetBucketVersioning(ctx context.Context, bucket *control.Bucket, status control.VersioningStatus) (*control.Configuration, error)
 	SetObjectOwnership(ctx context.Context, bucket *control.Bucket, ownership control.ObjectOwnership) error
 	SetPublicAccessBlock(ctx context.Context, bucket *control.Bucket, block control.PublicAccessBlock) error

@@ -3,7 +3,10 @@ package s3
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/valyala/fasthttp"
 
@@ -116,10 +119,36 @@ func (r *request) sendError(err error) {
 		message = message[:maxErrorMessageSize] + "..."
 	}
 	r.xml.AddString("Message", strings.ToValidUTF8(message, "\uFFFD"))
+	for _, detail := range slices.Concat(r.describeResource(protocolError.Code), protocolError.Details) {
+		if len(detail.Text) <= maxErrorMessageSize && isPrintable(detail.Text) {
+			r.xml.AddOptional(detail.Name, detail.Text)
+		}
+	}
 	r.xml.AddOptional("Resource", string(auth.AppendEscaped(nil, r.Path, true)))
 	r.xml.AddString("RequestId", string(r.appendID(r.scratch[:0])))
 	r.xml.AddString("HostId", r.server.options.Node.String())
 	_ = r.sendXML()
+}
+
+// describeResource returns the elements that name the resource of an error. A copy's error may concern its source instead.
+func (r *request) describeResource(code s3error.Code) []s3error.Detail {
+	if r.operation.isCopy() {
+		return nil
+	}
+	details := []s3error.Detail{{Name: "BucketName", Text: r.bucketName}, {Name: "Key", Text: r.key}}
+	switch code {
+	case s3error.NoSuchUpload, s3error.InvalidPart, s3error.InvalidPartOrder:
+		return append(details, s3error.Detail{Name: "UploadId", Text: r.Query.Get("uploadId")})
+	case s3error.NoSuchVersion:
+		return append(details, s3error.Detail{Name: "VersionId", Text: r.Query.Get("versionId")})
+	default:
+		return details
+	}
+}
+
+// isPrintable reports whether an XML 1.0 parser accepts text.
+func isPrintable(text string) bool {
+	return utf8.ValidString(text) && !strings.ContainsFunc(text, func(c rune) bool { return unicode.IsControl(c) || c == 0xFFFE || c == 0xFFFF })
 }
 
 func newNotImplementedError(format string, arguments ...any) error {

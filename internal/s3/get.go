@@ -124,7 +124,8 @@ func (r *request) selectPart(content *object.Content, selected *selection) error
 		partCount = len(content.Parts)
 	}
 	if int(number) > partCount {
-		return s3error.New(s3error.InvalidPartNumber, "partNumber is %d, but the object has %d parts.", number, partCount)
+		return s3error.New(s3error.InvalidPartNumber, "partNumber is %d, but the object has %d parts.", number, partCount).
+			AddDetail("PartNumberRequested", number).AddDetail("ActualPartCount", partCount)
 	}
 	selected.length = content.Size
 	if content.Upload != nil {

@@ -13,10 +13,26 @@ import (
 	"github.com/epochstore/epochstore/internal/s3/s3xml"
 )
 
+// No rule has a transition, so this setting has no effect. Terraform's provider polls until it reads what it wrote.
+const (
+	transitionSizeHeader  = "x-amz-transition-default-minimum-object-size"
+	uniformTransitionSize = "all_storage_classes_128K"
+	varyingTransitionSize = "varies_by_storage_class"
+)
+
+func (r *request) addTransitionSizeHeader(isVarying bool) {
+	if isVarying {
+		r.addHeader(transitionSizeHeader, varyingTransitionSize)
+	} else {
+		r.addHeader(transitionSizeHeader, uniformTransitionSize)
+	}
+}
+
 func getBucketLifecycle(r *request) error {
 	if len(r.bucket.Lifecycle) == 0 {
 		return s3error.New(s3error.NoSuchLifecycleConfiguration, "The bucket has no lifecycle configuration.")
 	}
+	r.addTransitionSizeHeader(r.bucket.HasVaryingTransitionSize)
 	addLifecycleRules(r.startXML(lifecycleRoot), r.bucket.Lifecycle)
 	return r.sendXML()
 }
@@ -30,25 +46,30 @@ func putBucketLifecycle(r *request) error {
 	if err != nil {
 		return err
 	}
-	return r.setLifecycleRules(rules)
+	hasVaryingTransitionSize := r.Headers.Get(transitionSizeHeader) == varyingTransitionSize
+	if err := r.setLifecycleRules(rules, hasVaryingTransitionSize); err != nil {
+		return err
+	}
+	r.addTransitionSizeHeader(hasVaryingTransitionSize)
+	return nil
 }
 
 func deleteBucketLifecycle(r *request) error {
-	if err := r.setLifecycleRules(nil); err != nil {
+	if err := r.setLifecycleRules(nil, false); err != nil {
 		return err
 	}
 	return r.sendNoContent()
 }
 
 // setLifecycleRules returns once no shard can apply the previous rules.
-func (r *request) setLifecycleRules(rules lifecycle.Rules) error {
+func (r *request) setLifecycleRules(rules lifecycle.Rules, hasVaryingTransitionSize bool) error {
 	if err := r.prepareBucketChange(); err != nil {
 		return err
 	}
 	if err := r.authorizeExpiry(rules); err != nil {
 		return err
 	}
-	configuration, err := r.server.control.SetBucketLifecycle(r.makeChangeContext(), r.bucket.Bucket, rules)
+	configuration, err := r.server.control.SetBucketLifecycle(r.makeChangeContext(), r.bucket.Bucket, rules, hasVaryingTransitionSize)
 	if err != nil {
 		return err
 	}

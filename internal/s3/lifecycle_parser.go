@@ -136,7 +136,7 @@ func parseLifecycleFilter(rule *s3xml.Element) (filter lifecycle.Filter, err err
 	if lower, upper := filter.SizeGreaterThan, filter.SizeLessThan; lower != nil && upper != nil && *lower >= *upper {
 		return filter, s3error.New(s3error.InvalidRequest, "ObjectSizeGreaterThan %d is not below ObjectSizeLessThan %d.", *lower, *upper)
 	}
-	return filter, validateTags(filter.Tags)
+	return filter, validateTags(filter.Tags, maxObjectTagCount)
 }
 
 // parseSizeBound returns nil if parent lacks the named child.

@@ -72,7 +72,8 @@ func selectStoredHeaders(headers auth.Fields) ([]object.Pair, error) {
 	}
 	if userSize > maxUserMetadataSize || totalSize > maxStoredHeaderSize {
 		return nil, s3error.New(s3error.MetadataTooLarge, "User metadata has %d bytes and all stored headers %d; the limits are %d and %d.",
-			userSize, totalSize, maxUserMetadataSize, maxStoredHeaderSize)
+			userSize, totalSize, maxUserMetadataSize, maxStoredHeaderSize).
+			AddDetail("Size", userSize).AddDetail("MaxSizeAllowed", maxUserMetadataSize)
 	}
 	return stored, nil
 }

@@ -1,12 +1,15 @@
 package s3
 
 import (
+	"bytes"
 	"encoding/hex"
 	"strconv"
+	"strings"
 
 	"github.com/epochstore/epochstore/internal/bucket/policy"
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/s3/s3error"
 )
 
@@ -18,18 +21,9 @@ func createUpload(r *request) error {
 	if err := r.authorizeNewObject(r.Headers, metadata); err != nil {
 		return err
 	}
-	claim, err := parseChecksumClaim(r.Headers)
+	checksum, err := r.parseUploadChecksum()
 	if err != nil {
 		return err
-	}
-	var checksum object.Checksum
-	if checksumType := r.Headers.Get("x-amz-checksum-type"); claim.algorithm != nil {
-		checksum.Algorithm = claim.algorithm.Name
-		if checksum.Composite, err = parseChecksumType(claim.algorithm, checksumType); err != nil {
-			return err
-		}
-	} else if checksumType != "" {
-		return s3error.New(s3error.InvalidRequest, "x-amz-checksum-type requires x-amz-checksum-algorithm.")
 	}
 	condition, err := r.readWriteCondition(r.Headers)
 	if err != nil {
@@ -49,6 +43,32 @@ func createUpload(r *request) error {
 	xml.AddString("Key", r.key)
 	xml.AddString("UploadId", formatUploadID(result.UploadID))
 	return r.sendXML()
+}
+
+// parseUploadChecksum returns the algorithm and type of a new upload, and the digest that the completed object must have, if
+// the request states one. The digest of zero bytes describes the empty body of this request instead.
+func (r *request) parseUploadChecksum() (checksum object.Checksum, err error) {
+	claim, err := parseChecksumClaim(r.Headers)
+	if err != nil {
+		return checksum, err
+	}
+	bodyHeaders, checksumType := r.Headers, r.Headers.Get("x-amz-checksum-type")
+	if claim.digest != nil && !bytes.Equal(claim.digest, claim.algorithm.NewHash().Sum(nil)) && r.server.control.GetConfiguration().ClusterVersion >= release.VersionSettledKeys {
+		bodyHeaders, checksum.Digest = selectContentMD5(r.Headers), claim.digest
+		if hasPartCount := strings.Contains(r.Headers.Get(claim.algorithm.Header), "-"); checksumType == "" && !hasPartCount {
+			checksumType = checksumTypeFullObject
+		}
+	}
+	if err := verifyEmptyBody(bodyHeaders); err != nil {
+		return checksum, err
+	}
+	if claim.algorithm != nil {
+		checksum.Algorithm = claim.algorithm.Name
+		checksum.Composite, err = parseChecksumType(claim.algorithm, checksumType)
+	} else if checksumType != "" {
+		err = s3error.New(s3error.InvalidRequest, "x-amz-checksum-type requires x-amz-checksum-algorithm.")
+	}
+	return checksum, err
 }
 
 func uploadPart(r *request) error {

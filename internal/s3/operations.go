@@ -95,6 +95,9 @@ var operations = []operation{
 	{"GetBucketLifecycleConfiguration", "GET", onBucket, "lifecycle", needsAction, policy.GetLifecycleConfiguration, addBucketRefresh(getBucketLifecycle), nil},
 	{"PutBucketLifecycleConfiguration", "PUT", onBucket, "lifecycle", needsAction, policy.PutLifecycleConfiguration, putBucketLifecycle, nil},
 	{"DeleteBucketLifecycle", "DELETE", onBucket, "lifecycle", needsAction, policy.PutLifecycleConfiguration, deleteBucketLifecycle, nil},
+	{"GetBucketTagging", "GET", onBucket, "tagging", needsAction, policy.GetBucketTagging, addBucketRefresh(getBucketTagging), nil},
+	{"PutBucketTagging", "PUT", onBucket, "tagging", needsAction, policy.PutBucketTagging, putBucketTagging, nil},
+	{"DeleteBucketTagging", "DELETE", onBucket, "tagging", needsAction, policy.PutBucketTagging, deleteBucketTagging, nil},
 
 	{"ListChanges", "GET", onBucket, "changes", needsAction, policy.ListBucket, listChanges, []string{"cursor", "start", "partition", "prefix", "max-events", "wait"}},
 	{"ListObjectsV2", "GET", onBucket, "list-type", needsAction, policy.ListBucket, listObjectsV2, listParameters("max-keys", "continuation-token", "start-after", "fetch-owner")},
@@ -168,7 +171,8 @@ func (r *request) selectOperation() error {
 }
 
 func newMethodError(method string) error {
-	return s3error.New(s3error.MethodNotAllowed, "The method %s is not allowed on this resource.", method)
+	return s3error.New(s3error.MethodNotAllowed, "The method %s is not allowed on this resource.", method).
+		AddDetail("Method", method)
 }
 
 // checkHeaders refuses a header that asks for a feature that does not exist,
@@ -203,8 +207,18 @@ func isSupportedHeader(name, value string) bool {
 		return value == storageClass
 	case "object-ownership":
 		return control.ObjectOwnership(value).IsValid()
-	case "bucket-object-lock-enabled":
+	case "bucket-object-lock-enabled", "server-side-encryption-bucket-key-enabled":
 		return strings.EqualFold(value, "false")
+	case "object-lock-legal-hold", "object-lock-event-hold":
+		return value == "OFF"
+	case "bucket-namespace":
+		return value == "global"
+	case "confirm-remove-self-bucket-access":
+		return true // A policy never takes the policy's management from the owner.
+	case "transition-default-minimum-object-size":
+		return value == uniformTransitionSize || value == varyingTransitionSize
+	case "server-side-encryption", "server-side-encryption-aws-kms-key-id", "website-redirect-location":
+		return value == ""
 	}
 	algorithm, isChecksum := strings.CutPrefix(name, "checksum-")
 	return strings.HasPrefix(name, "meta-") || isChecksum && checksum.FindAlgorithm(algorithm) != nil

@@ -32,6 +32,8 @@ func (r *request) checkParameters(operation *operation) error {
 			return newNotImplementedError("The operation %q", parameter.Value)
 		case name == "part" && operation.name == "ListParts": // Without uploadId, it may be a web page's own parameter.
 			return newNotImplementedError("The operation %q", "GetPart")
+		case name == "events" && operation.resource != onObject:
+			return newNotImplementedError("MinIO's operation %q", "ListenNotification")
 		case strings.HasPrefix(name, "x-"), strings.HasPrefix(name, "X-"): // Signatures, headers and tracing.
 		case name == "AWSAccessKeyId", name == "Signature", name == "Expires", name == "content-type", name == "content-md5":
 		case operation.isWrite(), slices.Contains(subresources[operation.resource], name):
@@ -45,4 +47,26 @@ func (r *request) checkParameters(operation *operation) error {
 func namesUnservedOperation(id string) bool {
 	isName := id != "" && 'A' <= id[0] && id[0] <= 'Z'
 	return isName && !slices.ContainsFunc(operations, func(served operation) bool { return served.name == id })
+}
+
+// otherAPIs holds the path prefixes of APIs that clients expect at an S3 endpoint.
+var otherAPIs = []struct{ pathPrefix, name string }{
+	{"/minio/admin/", "MinIO's administration API"},
+	{"/minio/health/", "MinIO's health check"},
+	{"/v20180820/", "The S3 Control API"},
+}
+
+// checkOtherAPI refuses a request for one of otherAPIs, unless its path names an existing bucket.
+func (r *request) checkOtherAPI() error {
+	for _, api := range otherAPIs {
+		if r.HostBucket != "" || !strings.HasPrefix(r.Path, api.pathPrefix) || r.server.control.GetConfiguration().GetBucket(r.bucketName) != nil {
+			continue
+		}
+		configuration, err := r.server.control.Refresh(r.server.ctx)
+		if err == nil && configuration.GetBucket(r.bucketName) == nil {
+			return newNotImplementedError("%s", api.name)
+		}
+		return err
+	}
+	return nil
 }

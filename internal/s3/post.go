@@ -164,7 +164,7 @@ func (r *request) parseFormMetadata(headers auth.Fields) (gateway.Metadata, erro
 	if err != nil {
 		return metadata, newMalformedXMLError("%v", err)
 	}
-	metadata.Tags, err = parseTagDocument(&document)
+	metadata.Tags, err = parseTagDocument(&document, maxObjectTagCount)
 	return metadata, err
 }
 
@@ -205,9 +205,11 @@ func (f *formFile) Read(buffer []byte) (int, error) {
 	f.size += int64(count)
 	switch {
 	case f.size > f.permit.MaxSize:
-		return 0, s3error.New(s3error.EntityTooLarge, "The file exceeds the policy's maximum of %d bytes.", f.permit.MaxSize)
+		return 0, s3error.New(s3error.EntityTooLarge, "The file exceeds the policy's maximum of %d bytes.", f.permit.MaxSize).
+			AddDetail("ProposedSize", f.size).AddDetail("MaxSizeAllowed", f.permit.MaxSize)
 	case errors.Is(err, io.EOF) && f.size < f.permit.MinSize:
-		return 0, s3error.New(s3error.EntityTooSmall, "The file has %d bytes; the policy's minimum is %d.", f.size, f.permit.MinSize)
+		return 0, s3error.New(s3error.EntityTooSmall, "The file has %d bytes; the policy's minimum is %d.", f.size, f.permit.MinSize).
+			AddDetail("ProposedSize", f.size).AddDetail("MinSizeAllowed", f.permit.MinSize)
 	case err != nil && !errors.Is(err, io.EOF):
 		return 0, convertFormError(err)
 	}

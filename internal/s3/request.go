@@ -177,7 +177,8 @@ func ValidateKey(key string) error {
 	case key == "":
 		return s3error.New(s3error.InvalidArgument, "The key is empty.")
 	case len(key) > MaxKeyLength:
-		return s3error.New(s3error.KeyTooLong, "The key has %d bytes; the limit is %d.", len(key), MaxKeyLength)
+		return s3error.New(s3error.KeyTooLong, "The key has %d bytes; the limit is %d.", len(key), MaxKeyLength).
+			AddDetail("Size", len(key)).AddDetail("MaxSizeAllowed", MaxKeyLength)
 	case !utf8.ValidString(key):
 		return s3error.New(s3error.InvalidURI, "The key is not valid UTF-8.")
 	}

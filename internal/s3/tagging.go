@@ -12,9 +12,12 @@ import (
 )
 
 const (
-	maxTagCount       = 10
+	maxObjectTagCount = 10
+	maxBucketTagCount = 50
 	maxTagKeyLength   = 128
 	maxTagValueLength = 256
+	// maxTaggingDocumentSize admits maxBucketTagCount tags whose every character takes four bytes.
+	maxTaggingDocumentSize = 2 * maxSmallDocumentSize
 )
 
 var taggingSchema = s3xml.Schema{"Tagging": {"TagSet"}, "TagSet": {"Tag"}, "Tag": {"Key", "Value"}}
@@ -25,9 +28,13 @@ func getObjectTagging(r *request) error {
 		return err
 	}
 	r.addRecordVersionHeaders(record)
+	return r.sendTags(record.Tags.Values)
+}
+
+func (r *request) sendTags(tags auth.Fields) error {
 	xml := r.startXML("Tagging")
 	xml.OpenElement("TagSet")
-	addTagElements(xml, auth.Fields(record.Tags.Values).Sorted())
+	addTagElements(xml, tags.Sorted())
 	return r.sendXML()
 }
 
@@ -41,11 +48,7 @@ func addTagElements(xml *s3xml.Writer, tags []object.Pair) {
 }
 
 func putObjectTagging(r *request) error {
-	document, err := r.readRequiredDocument("Tagging", taggingSchema, maxSmallDocumentSize)
-	if err != nil {
-		return err
-	}
-	tags, err := parseTagDocument(document)
+	tags, err := r.readTags(maxObjectTagCount)
 	if err != nil {
 		return err
 	}
@@ -61,16 +64,27 @@ func deleteObjectTagging(r *request) error {
 	return r.sendNoContent()
 }
 
-func parseTagDocument(document *s3xml.Element) ([]object.Pair, error) {
+func (r *request) readTags(maxCount int) ([]object.Pair, error) {
+	document, err := r.readRequiredDocument("Tagging", taggingSchema, maxTaggingDocumentSize)
+	if err != nil {
+		return nil, err
+	}
+	return parseTagDocument(document, maxCount)
+}
+
+func parseTagDocument(document *s3xml.Element, maxCount int) ([]object.Pair, error) {
 	if len(document.Children) != 1 {
 		return nil, newMalformedXMLError("<Tagging> must hold one <TagSet>")
 	}
-	elements := document.Children[0].Children
+	return parseTagElements(document.Children[0].Children, maxCount)
+}
+
+func parseTagElements(elements []s3xml.Element, maxCount int) ([]object.Pair, error) {
 	tags := make([]object.Pair, len(elements))
 	for index, element := range elements {
 		tags[index] = object.Pair{Name: element.GetText("Key"), Value: element.GetText("Value")}
 	}
-	return tags, validateTags(tags)
+	return tags, validateTags(tags, maxCount)
 }
 
 // parseTagHeader parses x-amz-tagging, which has the form of a URL query.
@@ -79,12 +93,12 @@ func parseTagHeader(header string) ([]object.Pair, error) {
 	if err != nil {
 		return nil, s3error.New(s3error.InvalidArgument, "x-amz-tagging is not a percent-encoded list of key=value pairs.")
 	}
-	return tags, validateTags(tags)
+	return tags, validateTags(tags, maxObjectTagCount)
 }
 
-func validateTags(tags auth.Fields) error {
-	if len(tags) > maxTagCount {
-		return s3error.New(s3error.InvalidTag, "The object has %d tags; the limit is %d.", len(tags), maxTagCount)
+func validateTags(tags auth.Fields, maxCount int) error {
+	if len(tags) > maxCount {
+		return s3error.New(s3error.InvalidTag, "There are %d tags; the limit is %d.", len(tags), maxCount)
 	}
 	for index, tag := range tags {
 		switch {

@@ -110,7 +110,8 @@ func (r *request) describeDeleteMarker(err error) error {
 	if marker.ModifiedAt != 0 {
 		r.addLastModifiedHeader(marker.ModifiedAt)
 	}
-	return s3error.New(s3error.MethodNotAllowed, "Version %s is a delete marker, which can only be deleted.", marker.VersionID)
+	return s3error.New(s3error.MethodNotAllowed, "Version %s is a delete marker, which can only be deleted.", marker.VersionID).
+		AddDetail("Method", r.Method).AddDetail("ResourceType", "DeleteMarker")
 }
 
 var errSelfCopyAwaitsUpgrade = s3error.New(s3error.ServiceUnavailable,

@@ -136,6 +136,9 @@ var mc = client{
 		s.expectSubstring(s.runMC("tag", "list", s.getURL("copy")), "summer")
 		s.expectSubstring(s.runMC("stat", s.getURL("copy")), "ETag")
 		s.expectDownload(regexp.MustCompile(`http\S+X-Amz-Signature=\w+`).FindString(s.runMC("share", "download", s.getURL("copy"))))
+		s.runMC("tag", "set", s.getURL(), "team=media")
+		s.expectSubstring(s.runMC("tag", "list", s.getURL()), "media")
+		s.expectSubstring(s.runMC("--json", "watch", s.getURL()), "ListenNotification")
 		s.runMC("mv", s.getURL("copy"), s.getURL("moved"))
 		s.runMC("rm", s.getURL("moved"))
 		if output := s.runMC("diff", s.getTreePath(promotedPrefix), s.getURL(promotedPrefix)); output != "" {

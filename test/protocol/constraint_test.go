@@ -63,7 +63,7 @@ func checkNoDigestIsIgnored(c client) {
 		sendCopy("Content-MD5", computeChecksum("md5", "other")).expectError(400, "BadDigest")
 		sendCopy(header, correct).expectStatus(200)
 	}
-	for _, request := range [][2]string{{"PUT", "key?acl"}, {"POST", "key?uploads"}, {"DELETE", "key"}} {
+	for _, request := range [][2]string{{"PUT", "key?acl"}, {"DELETE", "key"}} {
 		c.send(request[0], request[1], "", "x-amz-acl", "private", header, incorrect).expectError(400, "BadDigest")
 		c.expectObject("key", "original")
 		if reply := c.send(request[0], request[1], "", "x-amz-acl", "private", header, computeChecksum("crc32", "")); reply.status >= 300 {

@@ -52,10 +52,15 @@ const (
 	GetLifecycleConfiguration
 	PutLifecycleConfiguration
 	GetBucketObjectLockConfiguration
+	GetBucketTagging
+	PutBucketTagging
 
 	allActions    Action = 1<<iota - 1
 	objectActions        = ListBucket - 1
 	bucketActions        = allActions &^ objectActions
+
+	// version4Actions are unknown to the nodes of cluster version 3, which could not parse a policy that depends on one.
+	version4Actions = GetBucketTagging | PutBucketTagging
 )
 
 var actionsByName = map[string]Action{
@@ -80,6 +85,7 @@ var actionsByName = map[string]Action{
 	"GetBucketOwnershipControls": GetBucketOwnershipControls, "PutBucketOwnershipControls": PutBucketOwnershipControls,
 	"GetLifecycleConfiguration": GetLifecycleConfiguration, "PutLifecycleConfiguration": PutLifecycleConfiguration,
 	"GetBucketObjectLockConfiguration": GetBucketObjectLockConfiguration,
+	"GetBucketTagging":                 GetBucketTagging, "PutBucketTagging": PutBucketTagging,
 }
 
 // GetVersionAction returns the action that replaces a in a request with a version ID.
@@ -90,7 +96,7 @@ func (a Action) GetVersionAction() Action {
 }
 
 // parseActions returns the actions that names select. Case is ignored.
-func parseActions(names []string) (Action, error) {
+func (p *parser) parseActions(names []string) (Action, error) {
 	var actions Action
 	for _, name := range names {
 		var selected Action
@@ -103,7 +109,16 @@ func parseActions(names []string) (Action, error) {
 		if selected == 0 {
 			return 0, fmt.Errorf("action %q is not supported", name)
 		}
+		p.recordActions(selected)
 		actions |= selected
 	}
 	return actions, nil
 }
+
+// recordActions takes a set of actions that a valid policy must not leave empty.
+func (p *parser) recordActions(actions Action) {
+	p.policy.needsVersion4Actions = p.policy.needsVersion4Actions || actions&^version4Actions == 0
+}
+
+// NeedsVersion4Actions reports whether the policy is invalid without the actions of cluster version 4. p may be nil.
+func (p *Policy) NeedsVersion4Actions() bool { return p != nil && p.needsVersion4Actions }

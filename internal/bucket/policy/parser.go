@@ -92,19 +92,20 @@ func (p *parser) parseStatement(value any) (s statement, err error) {
 	if s.resources, err = p.parseResources(members); err != nil {
 		return s, err
 	}
-	if s.actions, err = parseActionElement(members); err != nil {
+	if s.actions, err = p.parseActionElement(members); err != nil {
 		return s, err
 	}
 	if s.actions &= s.resources.getActions(); s.actions == 0 {
 		return s, errors.New("no action applies to any resource; actions on objects need a resource of the form BUCKET/KEY")
 	}
+	p.recordActions(s.actions)
 	if block := members["Condition"]; block != nil {
 		s.conditions, err = p.parseConditions(block, s.actions)
 	}
 	return s, err
 }
 
-func parseActionElement(members jsonObject) (Action, error) {
+func (p *parser) parseActionElement(members jsonObject) (Action, error) {
 	value, isNegated, err := members.getNegatable("Action")
 	if err != nil {
 		return 0, err
@@ -113,7 +114,7 @@ func parseActionElement(members jsonObject) (Action, error) {
 	if err != nil {
 		return 0, err
 	}
-	actions, err := parseActions(names)
+	actions, err := p.parseActions(names)
 	if isNegated {
 		actions ^= allActions
 	}

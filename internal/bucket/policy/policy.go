@@ -19,6 +19,8 @@ type Policy struct {
 	source     source
 	statements []statement
 	isPublic   bool
+
+	needsVersion4Actions bool
 }
 
 // Request is one action for which a user needs permission.

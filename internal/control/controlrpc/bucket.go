@@ -14,14 +14,14 @@ import (
 )
 
 // CreateBucket creates a bucket. It returns ErrBucketOwned or ErrBucketExists if the name is in use.
-func (c *Client) CreateBucket(ctx context.Context, name string, owner object.UserID, grants []object.Grant, ownership control.ObjectOwnership) error {
-	storesEpoch := c.GetConfiguration().ClusterVersion >= release.VersionKeyUnits
-	_, err := c.submitAsPrimary(ctx, control.CreateBucket{Name: name, Owner: owner, Grants: grants, Ownership: ownership, StoresEpoch: storesEpoch})
+func (c *Client) CreateBucket(ctx context.Context, creation control.CreateBucket) error {
+	creation.StoresEpoch = c.GetConfiguration().ClusterVersion >= release.VersionKeyUnits
+	_, err := c.submitAsPrimary(ctx, creation)
 	if !errors.Is(err, control.ErrBucketOwned) {
 		return err
 	}
 	configuration := c.GetConfiguration()
-	if bucket := configuration.GetBucket(name); bucket != nil && bucket.Owner == owner && configuration.NeedsCreationConfirmation(bucket) {
+	if bucket := configuration.GetBucket(creation.Name); bucket != nil && bucket.Owner == creation.Owner && configuration.NeedsCreationConfirmation(bucket) {
 		if _, err := c.submitAsPrimary(ctx, control.ConfirmBucketCreation{Bucket: bucket.GetReference()}); err != nil && !errors.Is(err, control.ErrNoSuchBucket) {
 			return err
 		}
@@ -38,6 +38,12 @@ func (c *Client) SetBucketGrants(ctx context.Context, bucket *control.Bucket, gr
 // SetBucketCORS replaces the CORS rules of bucket.
 func (c *Client) SetBucketCORS(ctx context.Context, bucket *control.Bucket, rules []control.CORSRule) error {
 	_, err := c.submitAsPrimary(ctx, control.SetBucketCORS{Bucket: bucket.GetReference(), Rules: rules})
+	return err
+}
+
+// SetBucketTags replaces the tags of bucket.
+func (c *Client) SetBucketTags(ctx context.Context, bucket *control.Bucket, tags []object.Pair) error {
+	_, err := c.submitAsPrimary(ctx, control.SetBucketTags{Bucket: bucket.GetReference(), Tags: tags})
 	return err
 }
 
@@ -124,8 +130,8 @@ func (c *Client) SetObjectOwnership(ctx context.Context, bucket *control.Bucket,
 }
 
 // SetBucketLifecycle replaces the lifecycle rules of bucket, and returns a configuration that has them.
-func (c *Client) SetBucketLifecycle(ctx context.Context, bucket *control.Bucket, rules lifecycle.Rules) (*control.Configuration, error) {
-	return c.submitAsPrimary(ctx, control.SetBucketLifecycle{Bucket: bucket.GetReference(), Rules: rules})
+func (c *Client) SetBucketLifecycle(ctx context.Context, bucket *control.Bucket, rules lifecycle.Rules, hasVaryingTransitionSize bool) (*control.Configuration, error) {
+	return c.submitAsPrimary(ctx, control.SetBucketLifecycle{Bucket: bucket.GetReference(), Rules: rules, HasVaryingTransitionSize: hasVaryingTransitionSize})
 }
 
 // SetBucketVersioning sets the versioning state of bucket, and returns a configuration that has it.

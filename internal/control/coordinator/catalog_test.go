@@ -81,7 +81,7 @@ func TestLeaseOutlastsASlowAdoptionButNotARevocation(t *testing.T) {
 		})
 		stopWrites := d.watchWrites(a, 3)
 		for _, name := range []string{"first", "second"} {
-			require.NoError(t, d.getNode(a, 0).CreateBucket(t.Context(), name, key.User, nil, ""))
+			require.NoError(t, d.getNode(a, 0).CreateBucket(t.Context(), control.CreateBucket{Name: name, Owner: key.User}))
 		}
 		time.Sleep(controlrpc.MaxCatalogAge / 2)
 		stopWrites()
@@ -99,7 +99,7 @@ func TestLeaseOutlastsASlowAdoptionButNotARevocation(t *testing.T) {
 func TestDamagedCatalogIsFetchedAgain(t *testing.T) {
 	runTest(t, control.InitialOptions{}, func(t *testing.T, d *deployment) {
 		id := topology.NewNodeID(a, 3)
-		require.NoError(t, d.getNode(a, 0).CreateBucket(t.Context(), "photos", d.initial.FindUser(control.RootUserName).ID, nil, ""))
+		require.NoError(t, d.getNode(a, 0).CreateBucket(t.Context(), control.CreateBucket{Name: "photos", Owner: d.initial.FindUser(control.RootUserName).ID}))
 		for _, name := range []string{"/catalog-0.jsonl", "/catalog-1.jsonl"} {
 			require.NoError(t, atomicfile.Write(d.disks[id], name, []byte("damage")))
 		}
@@ -123,7 +123,7 @@ func TestForcedFailoverKeepsALargeCatalog(t *testing.T) {
 		d.stopNodes(lagging...)
 		for index := range bucketCount {
 			name := fmt.Sprint("bucket", index)
-			require.NoError(t, writer.CreateBucket(t.Context(), name, d.initial.FindUser(control.RootUserName).ID, nil, ""))
+			require.NoError(t, writer.CreateBucket(t.Context(), control.CreateBucket{Name: name, Owner: d.initial.FindUser(control.RootUserName).ID}))
 			require.NoError(t, writer.SetBucketCORS(t.Context(), writer.GetConfiguration().GetBucket(name), []control.CORSRule{{ID: strings.Repeat("x", 60<<10)}}))
 		}
 		d.stopNodes(slices.Concat(listNodes(a, testNodeCount), listNodes(witness, 1))...)

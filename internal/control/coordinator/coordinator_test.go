@@ -238,16 +238,16 @@ func TestSingleFaultsInterruptNoWrite(t *testing.T) {
 func TestCatalogChangeReachesEveryNodeBeforeItReturns(t *testing.T) {
 	runTest(t, control.InitialOptions{}, func(t *testing.T, d *deployment) {
 		owner := d.initial.FindUser(control.RootUserName).ID
-		if err := d.getNode(b, 0).CreateBucket(t.Context(), "photos", owner, nil, ""); !errors.Is(err, control.ErrNotPrimary) {
+		if err := d.getNode(b, 0).CreateBucket(t.Context(), control.CreateBucket{Name: "photos", Owner: owner}); !errors.Is(err, control.ErrNotPrimary) {
 			t.Errorf("CreateBucket on the standby returned %v", err)
 		}
-		require.NoError(t, d.getNode(a, 3).CreateBucket(t.Context(), "photos", owner, nil, ""))
+		require.NoError(t, d.getNode(a, 3).CreateBucket(t.Context(), control.CreateBucket{Name: "photos", Owner: owner}))
 		for id, node := range d.running {
 			if id.GetSite() != witness && node.GetConfiguration().GetBucket("photos") == nil {
 				t.Errorf("node %s lacks the bucket", id)
 			}
 		}
-		if err := d.getNode(a, 2).CreateBucket(t.Context(), "photos", owner, nil, ""); !errors.Is(err, control.ErrBucketOwned) {
+		if err := d.getNode(a, 2).CreateBucket(t.Context(), control.CreateBucket{Name: "photos", Owner: owner}); !errors.Is(err, control.ErrBucketOwned) {
 			t.Errorf("a second CreateBucket returned %v", err)
 		}
 		_, err := d.getNode(a, 3).BeginBucketDeletion(t.Context(), d.getNode(a, 3).GetConfiguration().GetBucket("photos"))
@@ -319,7 +319,7 @@ func TestReplaceAVoterAndTheWitness(t *testing.T) {
 func TestForcedFailoverFencesTheReturningGroup(t *testing.T) {
 	runTest(t, control.InitialOptions{}, func(t *testing.T, d *deployment) {
 		d.cutSites(b, a, witness)
-		require.NoError(t, d.getNode(a, 0).CreateBucket(t.Context(), "photos", d.initial.FindUser(control.RootUserName).ID, nil, ""))
+		require.NoError(t, d.getNode(a, 0).CreateBucket(t.Context(), control.CreateBucket{Name: "photos", Owner: d.initial.FindUser(control.RootUserName).ID}))
 		lost := slices.Concat(listNodes(a, testNodeCount), listNodes(witness, 1))
 		d.stopNodes(lost...)
 		if _, err := d.Failover(t.Context(), b); !errors.Is(err, control.ErrUnavailable) {

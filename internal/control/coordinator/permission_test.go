@@ -21,7 +21,7 @@ func TestPermissionChangeFencesNodesThatLackIt(t *testing.T) {
 				}
 			})
 		}
-		require.NoError(t, writer.CreateBucket(t.Context(), "photos", d.initial.FindUser(control.RootUserName).ID, nil, ""))
+		require.NoError(t, writer.CreateBucket(t.Context(), control.CreateBucket{Name: "photos", Owner: d.initial.FindUser(control.RootUserName).ID}))
 		require.NoError(t, writer.SetObjectOwnership(t.Context(), writer.GetConfiguration().GetBucket("photos"), control.BucketOwnerEnforced))
 		for _, site := range topology.Clusters {
 			node := d.getNode(site, 3)
@@ -40,7 +40,7 @@ func TestRevocationIsOrderedWithBucketChanges(t *testing.T) {
 			return err
 		}
 		ctx := controlrpc.WithRequester(t.Context(), controlrpc.Requester{AccessKeyID: key.ID, AuthorizeChange: revokeKey})
-		if err := d.getNode(a, 3).CreateBucket(ctx, "photos", key.User, nil, ""); !errors.Is(err, control.ErrKeyRevoked) {
+		if err := d.getNode(a, 3).CreateBucket(ctx, control.CreateBucket{Name: "photos", Owner: key.User}); !errors.Is(err, control.ErrKeyRevoked) {
 			t.Errorf("CreateBucket returned %v, expected %v", err, control.ErrKeyRevoked)
 		}
 	})

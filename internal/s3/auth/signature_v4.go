@@ -48,6 +48,9 @@ func (v *Verifier) verifyHeaderV4(request *Request, parameters string) (Identity
 			signature.signature = value
 		}
 	}
+	if err := checkService(signature.credential); err != nil {
+		return Identity{}, err
+	}
 	if signature.payloadHash == "" {
 		return Identity{}, s3error.New(s3error.InvalidRequest, "The request lacks the required header %s.", payloadHashHeader)
 	}
@@ -111,8 +114,8 @@ func (v *Verifier) verifyV4(request *Request, signature *signatureV4) (identity 
 	}
 	buffer := v.buffers.Get().(*[]byte)
 	defer v.buffers.Put(buffer)
-	for _, normalizeValue := range whitespaceRules {
-		*buffer = appendCanonicalRequest((*buffer)[:0], request, signature, normalizeValue)
+	for _, form := range canonicalForms {
+		*buffer = appendCanonicalRequest((*buffer)[:0], request, signature, form)
 		digest := sha256.Sum256(*buffer)
 		identity, err = v.verifyMessageV4(signature, func(key *signingKey) []byte {
 			*buffer = hex.AppendEncode(key.appendPrefix((*buffer)[:0], algorithmV4, signature.timestamp), digest[:])
@@ -158,6 +161,14 @@ func (v *Verifier) verifyMessageV4(signature *signatureV4, buildMessage func(*si
 	return Identity{User: credential.User, AccessKeyID: credential.AccessKeyID, key: key, timestamp: signature.timestamp, signature: signature.signature}, nil
 }
 
+// checkService refuses a request for another service of AWS, which an SDK sends here if one endpoint is configured for all.
+func checkService(credential string) error {
+	if scope, found := strings.CutSuffix(credential, "/aws4_request"); found && strings.Count(scope, "/") == 3 && !strings.HasSuffix(scope, "/s3") {
+		return s3error.New(s3error.NotImplemented, "The service %q is not implemented. This endpoint serves only s3.", scope[strings.LastIndexByte(scope, '/')+1:])
+	}
+	return nil
+}
+
 // checkHeadersAreSigned stops the holder of a presigned URL from adding an
 // x-amz-acl or x-amz-copy-source header to it.
 func checkHeadersAreSigned(headers Fields, signedHeaders string) error {
@@ -181,24 +192,24 @@ func containsName(signedHeaders, name string) bool {
 	return false
 }
 
-func appendCanonicalRequest(buffer []byte, request *Request, signature *signatureV4, normalizeValue func(string) string) []byte {
+func appendCanonicalRequest(buffer []byte, request *Request, signature *signatureV4, form canonicalForm) []byte {
 	buffer = appendLines(buffer, request.Method)
 	buffer = append(AppendEscaped(buffer, request.Path, true), '\n')
-	buffer = append(appendCanonicalQuery(buffer, request.Query), '\n')
+	buffer = append(appendCanonicalQuery(buffer, request.Query, form.compareParameters), '\n')
 	for name := range strings.SplitSeq(signature.signedHeaders, ";") {
-		buffer = appendLines(append(append(buffer, name...), ':'), normalizeValue(request.Headers.Get(name)))
+		buffer = appendLines(append(append(buffer, name...), ':'), form.normalizeValue(request.Headers.Get(name)))
 	}
 	return append(appendLines(buffer, "", signature.signedHeaders), signature.payloadHash...)
 }
 
-func appendCanonicalQuery(buffer []byte, query Fields) []byte {
+func appendCanonicalQuery(buffer []byte, query Fields, compareParameters func(x, y object.Pair) int) []byte {
 	escaped := make(Fields, 0, 12)
 	for _, parameter := range query {
 		if parameter.Name != "X-Amz-Signature" {
 			escaped = append(escaped, object.Pair{Name: escape(parameter.Name), Value: escape(parameter.Value)})
 		}
 	}
-	slices.SortFunc(escaped, comparePairs)
+	slices.SortStableFunc(escaped, compareParameters)
 	for index, parameter := range escaped {
 		if index > 0 {
 			buffer = append(buffer, '&')
@@ -219,3 +230,5 @@ func escape(text string) string {
 func comparePairs(x, y object.Pair) int {
 	return cmp.Or(strings.Compare(x.Name, y.Name), strings.Compare(x.Value, y.Value))
 }
+
+func compareNames(x, y object.Pair) int { return strings.Compare(x.Name, y.Name) }

@@ -81,14 +81,17 @@ func (v *Verifier) Authenticate(request *Request) (Identity, error) {
 func (v *Verifier) checkClockSkew(requestTime time.Time) error {
 	if now := v.now(); now.Sub(requestTime).Abs() > maxClockSkew {
 		return s3error.New(s3error.RequestTimeTooSkewed, "The request time %s differs from the server time %s by more than %s.",
-			requestTime.UTC().Format(time.RFC3339), now.UTC().Format(time.RFC3339), maxClockSkew)
+			requestTime.UTC().Format(time.RFC3339), now.UTC().Format(time.RFC3339), maxClockSkew).
+			AddDetail("RequestTime", requestTime.UTC().Format(timestampLayout)).AddDetail("ServerTime", now.UTC().Format(time.RFC3339)).
+			AddDetail("MaxAllowedSkewMilliseconds", maxClockSkew.Milliseconds())
 	}
 	return nil
 }
 
 func (v *Verifier) checkExpiry(expiry time.Time) error {
-	if v.now().After(expiry) {
-		return s3error.New(s3error.AccessDenied, "Request has expired at %s.", expiry.UTC().Format(time.RFC3339))
+	if now := v.now(); now.After(expiry) {
+		return s3error.New(s3error.AccessDenied, "Request has expired at %s.", expiry.UTC().Format(time.RFC3339)).
+			AddDetail("Expires", expiry.UTC().Format(time.RFC3339)).AddDetail("ServerTime", now.UTC().Format(time.RFC3339))
 	}
 	return nil
 }

@@ -60,6 +60,7 @@ const (
 	NoSuchKey                         Code = "NoSuchKey"
 	NoSuchLifecycleConfiguration      Code = "NoSuchLifecycleConfiguration"
 	NoSuchPublicAccessBlock           Code = "NoSuchPublicAccessBlockConfiguration"
+	NoSuchTagSet                      Code = "NoSuchTagSet"
 	NoSuchUpload                      Code = "NoSuchUpload"
 	NoSuchVersion                     Code = "NoSuchVersion"
 	NotImplemented                    Code = "NotImplemented"
@@ -82,7 +83,7 @@ func (c Code) GetStatus() int {
 	case AccessDenied, AccessForbidden, InvalidAccessKeyID, RequestTimeTooSkewed, SignatureDoesNotMatch:
 		return http.StatusForbidden
 	case NoSuchBucket, NoSuchBucketPolicy, NoSuchCORSConfiguration, NoSuchKey, NoSuchUpload, NoSuchVersion, ObjectLockConfigurationNotFound,
-		NoSuchChangeFeed, NoSuchLifecycleConfiguration, NoSuchPublicAccessBlock, OwnershipControlsNotFound:
+		NoSuchChangeFeed, NoSuchLifecycleConfiguration, NoSuchPublicAccessBlock, NoSuchTagSet, OwnershipControlsNotFound:
 		return http.StatusNotFound
 	case MethodNotAllowed:
 		return http.StatusMethodNotAllowed
@@ -114,6 +115,18 @@ func (c Code) GetStatus() int {
 type Error struct {
 	Code    Code
 	Message string
+	Details []Detail
+}
+
+// Detail is a further element of an error document. Clients read those that Amazon S3 sends, such as ActualObjectSize.
+type Detail struct {
+	Name, Text string
+}
+
+// AddDetail appends an element with value formatted as by fmt.Sprint, and returns e.
+func (e *Error) AddDetail(name string, value any) *Error {
+	e.Details = append(e.Details, Detail{name, fmt.Sprint(value)})
+	return e
 }
 
 // New returns an Error with a message formatted as by fmt.Sprintf.

@@ -1,9 +1,13 @@
 """Usage: boto3_client.py BUCKET FUNCTION [ARGUMENT...]. Calls FUNCTION with boto3's default settings."""
 
 import io
+import os
 import sys
 from pathlib import Path
 
+import awscrt.auth
+import awscrt.http
+import awscrt.s3
 import boto3
 import urllib3
 from botocore.exceptions import ClientError
@@ -132,7 +136,22 @@ def use_presigned_requests():
     expect_equal(read_object("form/a.jpg"), b"form content")
 
 
+def download_empty_object_with_crt():
+    """The CRT's first request has a range. It accepts the 416 only with <ActualObjectSize>0</ActualObjectSize>."""
+    client.put_object(Bucket=bucket, Key="empty", Body=b"")
+    url = urllib3.util.parse_url(client.meta.endpoint_url)
+    if url.scheme != "http":
+        return
+    credentials = awscrt.auth.AwsCredentialsProvider.new_static(os.environ["AWS_ACCESS_KEY_ID"], os.environ["AWS_SECRET_ACCESS_KEY"])
+    crt_client = awscrt.s3.S3Client(
+        region="us-east-1", tls_mode=awscrt.s3.S3RequestTlsMode.DISABLED, throughput_target_gbps=1,
+        signing_config=awscrt.s3.create_default_s3_signing_config(region="us-east-1", credential_provider=credentials))
+    request = awscrt.http.HttpRequest("GET", f"/{bucket}/empty", awscrt.http.HttpHeaders([("Host", url.netloc)]))
+    crt_client.make_request(type=awscrt.s3.S3RequestType.GET_OBJECT, request=request).finished_future.result(60)
+
+
 def use_features():
+    download_empty_object_with_crt()
     use_objects()
     use_unusual_headers()
     reuse_connection()

@@ -138,7 +138,7 @@ var mc = client{
 		s.expectDownload(regexp.MustCompile(`http\S+X-Amz-Signature=\w+`).FindString(s.runMC("share", "download", s.getURL("copy"))))
 		s.runMC("tag", "set", s.getURL(), "team=media")
 		s.expectSubstring(s.runMC("tag", "list", s.getURL()), "media")
-		s.expectSubstring(s.runMC("--json", "watch", s.getURL()), "ListenNotification")
+		s.expectSubstring(s.runMC("--json", "watch", s.getURL()), "`Watch` is not supported")
 		s.runMC("mv", s.getURL("copy"), s.getURL("moved"))
 		s.runMC("rm", s.getURL("moved"))
 		if output := s.runMC("diff", s.getTreePath(promotedPrefix), s.getURL(promotedPrefix)); output != "" {

@@ -14,6 +14,7 @@ time, so its names and figures may be out of date. The [manual](../README.md#doc
 | [disaster-recovery](disaster-recovery.md) | Forced failover and rebuild |
 | [shard-restore](shard-restore.md) | Restoring a shard that has lost its quorum |
 | [dirty-list](dirty-list.md) | Clearing unshipped changes by cursor |
+| [sender-built-packs](sender-built-packs.md) | The route of a backlog's bodies |
 | [pull-on-demand](pull-on-demand.md) | Fetching an object ahead of the drain |
 | [edits-during-an-outage](edits-during-an-outage.md) | Edits that rest on stale reads |
 | [dates](dates.md) | Why a date of other bytes never gives 304 or 206 |

@@ -38,6 +38,8 @@ type PackStatus struct {
 	// inventory since the last restore, and the counts, which may be a few seconds old, agree.
 	IsAtFullStrength bool `json:"is_at_full_strength"`
 	fragments.PackCounts
+	// UncheckedPacks were encoded by the other cluster, and this one has yet to verify them.
+	UncheckedPacks int64 `json:"unchecked_packs"`
 }
 
 // ShardPacks is the part of a ShardReport that describes the shard's packs.
@@ -46,14 +48,16 @@ type ShardPacks struct {
 	Counts fragments.PackCounts
 	Disks  []topology.DiskID // See shard.Shard.ListPackDisks.
 	// IsUnscanned means that Counts is zero for lack of a scan.
-	IsUnscanned bool `json:",omitempty"`
+	IsUnscanned    bool  `json:",omitempty"`
+	UncheckedCount int64 `json:",omitempty"`
 }
 
 func (s *Server) describePacks(led ledShard) (ShardPacks, error) {
 	totals, totalsError := led.GetPackTotals()
 	disks, disksError := led.ListPackDisks()
 	counts, isScanned := s.options.Fragments.GetPackCounts(led.id)
-	return ShardPacks{totals, counts, disks, !isScanned}, errors.Join(totalsError, disksError)
+	unchecked, uncheckedError := led.ListUncheckedPacks()
+	return ShardPacks{totals, counts, disks, !isScanned, int64(len(unchecked))}, errors.Join(totalsError, disksError, uncheckedError)
 }
 
 // buildPackStatus describes the packs of those shards of cluster that have reported.
@@ -73,6 +77,7 @@ func buildPackStatus(taken *snapshot, cluster topology.Site) *PackStatus {
 		status.BodyBytes += packs.Totals.BodyBytes
 		status.LiveBytes += packs.Totals.LiveBytes
 		status.Add(packs.Counts)
+		status.UncheckedPacks += packs.UncheckedCount
 		if packs.Counts.DegradedPacks > 0 || slices.ContainsFunc(packs.Disks, func(id topology.DiskID) bool { return !isSound[id] }) {
 			status.IsAtFullStrength = false
 		}

@@ -27,8 +27,8 @@ type Extent struct {
 // IsEmpty reports whether e refers to no bytes.
 func (e Extent) IsEmpty() bool { return e.Length == 0 }
 
-// decrypt turns the bytes at e into the verified body, in place.
-func (e Extent) decrypt(data []byte) error {
+// Decrypt turns the bytes at e into the verified body, in place.
+func (e Extent) Decrypt(data []byte) error {
 	if e.Key.Decrypt(data, 0); object.ComputeCRC(data) != e.CRC {
 		return fmt.Errorf("pack %d, offset %d: %w", e.Pack, e.Offset, ErrBodyCorrupt)
 	}
@@ -63,7 +63,7 @@ func (a *Address) Read(ctx context.Context, reader Reader, buffer []byte) ([]byt
 		a.Extent.Key.Decrypt(data, int64(a.Offset))
 		return data, nil
 	}
-	if err := a.Extent.decrypt(data); err != nil {
+	if err := a.Extent.Decrypt(data); err != nil {
 		return nil, err
 	}
 	return data, nil

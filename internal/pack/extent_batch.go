@@ -47,7 +47,7 @@ func ReadExtents(ctx context.Context, reader Reader, getLayout func(number uint6
 				extent := extents[index]
 				if position > 0 && extent == extents[indexes[position-1]] { // It is decrypted already.
 					bodies[index] = bodies[indexes[position-1]]
-				} else if body := slices.Clip(data[extent.Offset-span.Offset:][:extent.Length]); extent.decrypt(body) == nil {
+				} else if body := slices.Clip(data[extent.Offset-span.Offset:][:extent.Length]); extent.Decrypt(body) == nil {
 					bodies[index] = body
 				}
 			}

@@ -38,7 +38,6 @@ func (w *worker) acknowledgeBatches(ctx context.Context, r *round) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		r.window.releaseSlot()
 		commit := a.commitFinal
 		if batch.pass != passFinal {
 			a.addEarlyBatch(batch)

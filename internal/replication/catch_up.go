@@ -21,12 +21,9 @@ const (
 	yieldPollInterval = 20 * time.Millisecond
 )
 
-// admitBatch waits until r may read its next batch, takes a slot of the window, and returns the batch's class.
+// admitBatch waits until r may read its next batch, and returns the batch's class.
 // A backlog must not grow, so only the offers that exceed the entries added since the start of r are a drain's.
 func (w *worker) admitBatch(ctx context.Context, r *round, current pass) (scheduler.Class, error) {
-	if err := wait.AcquireSlot(ctx, r.window.slots); err != nil {
-		return 0, err
-	}
 	for {
 		_, _, tail := w.Shard.GetDirtyRange()
 		addedCount := tail - r.to

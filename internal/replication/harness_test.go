@@ -57,6 +57,8 @@ type harness struct {
 	limitsReplies atomic.Bool // They also apply to the replies that a sends to b.
 
 	beforePackWrite atomic.Pointer[func() error]
+	// beforeRemoteWrite receives the builder and the bytes of each pack for the other cluster.
+	beforeRemoteWrite atomic.Pointer[func(builder topology.NodeID, data []byte) error]
 }
 
 type testNode struct {
@@ -65,6 +67,7 @@ type testNode struct {
 	id    topology.NodeID
 	files *vfs.MemFS
 	log   *segmentlog.Log
+	rows  *rowstore.Store
 	packs *packstore.Store
 }
 
@@ -129,12 +132,12 @@ func (h *harness) startNode(id topology.NodeID) *testNode {
 	node.Service = Start(Options{
 		ReadDeploymentTime: time.Now,
 		Transport:          endpoint, Router: shardrpc.NewRouter(endpoint, h.configuration.Load), Server: server, Host: host,
-		Scheduler: nodeScheduler, Packs: interceptedPackStore{node.packs, h}, GetConfiguration: h.configuration.Load, Logger: logger,
+		Scheduler: nodeScheduler, Packs: interceptedPackStore{node.packs, h, id}, GetConfiguration: h.configuration.Load, Logger: logger,
 		IsShippingUrgent: func() bool { return false },
 	})
 	host.SetGroups([]multiraft.Assignment{{Replicas: replicas, InitialReplicas: replicas}})
 	host.ConfirmWatermarks(nil)
-	node.host = host
+	node.host, node.rows = host, rows
 	h.requireNoError(endpoint.Listen(id.String()))
 	h.t.Cleanup(func() {
 		node.Close()
@@ -187,6 +190,16 @@ func (c linkConnection) Write(data []byte) (int, error) {
 type interceptedPackStore struct {
 	*packstore.Store
 	harness *harness
+	node    topology.NodeID
+}
+
+func (s interceptedPackStore) WriteRemote(ctx context.Context, id pack.ID, data []byte, destination *packstore.RemoteDestination) (pack.Layout, error) {
+	if intercept := s.harness.beforeRemoteWrite.Load(); intercept != nil {
+		if err := (*intercept)(s.node, data); err != nil {
+			return pack.Layout{}, err
+		}
+	}
+	return s.Store.WriteRemote(ctx, id, data, destination)
 }
 
 func (s interceptedPackStore) Write(ctx context.Context, id pack.ID, data []byte, strength pack.Strength) (pack.Layout, error) {

@@ -171,6 +171,9 @@ func (w *worker) filterOffers(batch *receivedBatch, data []byte, hasPlaceholder 
 	if len(offers) > 0 && !shortage.AdmitsDelete() {
 		return errDiskFull
 	}
+	if err := checkExtents(offers, shortage); err != nil {
+		return err
+	}
 	for index := 0; index < len(offers); index++ {
 		if len(units) > 0 && units[0].Start == index {
 			if err := w.filterUnit(batch, offers, bodies, units[0], shortage); err != nil {
@@ -182,7 +185,7 @@ func (w *worker) filterOffers(batch *receivedBatch, data []byte, hasPlaceholder 
 		offer, body := &offers[index], bodies[index]
 		offer.HasBody = offer.HasBody && shortage == segmentlog.ShortageNone // The reserve is for deletes and edits.
 		// A complete offer from the current epoch almost always wins.
-		if content := &offer.Record.Content; content.Version.Epoch < epoch || !offer.HasBody && !content.Deleted {
+		if content := &offer.Record.Content; content.Version.Epoch < epoch || !offer.HasBody && offer.Packed == nil && !content.Deleted {
 			effect, needsWrite, err := w.Shard.EvaluateSingleOffer(batch.merge, offer)
 			if err != nil {
 				return err
@@ -264,7 +267,7 @@ func (b *receivedBatch) moveBodies(target *packwriter.Pack) {
 }
 
 func (b *receivedBatch) dropExtents() {
-	for index := range b.merge.Offers {
+	for index := range b.merge.Offers { // The peer's own extents are rare in such a batch, and it then sends those bodies again.
 		b.merge.Offers[index].Packed = nil
 	}
 }

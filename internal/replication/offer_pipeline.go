@@ -36,16 +36,43 @@ type offerBatch struct {
 	answered chan struct{} // Closed when outcomes is set.
 }
 
-// startBatch loads the bodies of objects and offers them as batch, on a goroutine of r.
-func (w *worker) startBatch(ctx context.Context, r *round, batch *offerBatch, reader *shard.DirtyReader, objects []shard.DirtyObject) error {
-	if err := wait.AcquireSlot(ctx, r.loadSlots); err != nil {
-		return err
-	}
-	r.tasks.Go(func() error {
+// startBatch offers objects as batch, on a goroutine of r. If isPacked is set, their bodies take the packed route.
+func (w *worker) startBatch(ctx context.Context, r *round, batch *offerBatch, reader *shard.DirtyReader, objects []shard.DirtyObject, isPacked bool) error {
+	offerObjects := func() error {
+		defer r.window.releaseSlot()
 		reader.LoadBodies(ctx, objects)
 		w.addObjects(ctx, batch, objects)
 		return w.sendBatch(ctx, batch, r.loadSlots)
-	})
+	}
+	acquireSlots := func() error {
+		if err := wait.AcquireSlot(ctx, r.window.slots); err != nil {
+			return err
+		}
+		return wait.AcquireSlot(ctx, r.loadSlots)
+	}
+	if isPacked {
+		packed, err := w.packBodies(ctx, objects)
+		if err != nil {
+			return err
+		}
+		if packed != nil {
+			r.tasks.Go(func() error {
+				defer packed.release()
+				if err := packed.waitForPack(ctx); err != nil {
+					return err
+				}
+				if err := acquireSlots(); err != nil {
+					return err
+				}
+				return offerObjects()
+			})
+			return nil
+		}
+	}
+	if err := acquireSlots(); err != nil {
+		return err
+	}
+	r.tasks.Go(offerObjects)
 	return nil
 }
 
@@ -66,14 +93,14 @@ func (w *worker) addObjects(ctx context.Context, batch *offerBatch, objects []sh
 			batch.deferred = append(batch.deferred, deferEntry(entry, record))
 		case record == nil:
 			batch.missing = append(batch.missing, entry)
-		case body == nil && record.Content.Size > 0 && record.Content.Version.Epoch == batch.readEpoch && entry.FindChanges(record).Has(object.ContentRegister):
+		case body == nil && dirty.Packed == nil && record.Content.Size > 0 && record.Content.Version.Epoch == batch.readEpoch && entry.FindChanges(record).Has(object.ContentRegister):
 			// Nothing supersedes content of the current epoch, so the answer is known.
 			batch.deferred = append(batch.deferred, deferEntry(entry, record))
 		case dirty.NeedsUnit:
 			units.addObject(dirty)
 		default:
 			batch.entries = append(batch.entries, entry)
-			batch.merge.Offers = append(batch.merge.Offers, shard.Offer{Key: entry.Key, Record: *record, HasBody: body != nil})
+			batch.merge.Offers = append(batch.merge.Offers, dirty.MakeOffer())
 			batch.addBody(body)
 		}
 	}
@@ -110,7 +137,7 @@ func (w *worker) beginBatchTransfer(ctx context.Context, batch *offerBatch) (*sc
 		return nil, err
 	}
 	if len(batch.bodies) > 0 {
-		return w.link.BeginTransfer(ctx, scheduler.TrafficSmallBodies, batch.byteCount)
+		return w.builder.GetLinkMeter().BeginTransfer(ctx, w.link, scheduler.TrafficSmallBodies, batch.byteCount)
 	}
 	return w.beginOfferTransfer(ctx, batch.byteCount)
 }

@@ -38,6 +38,14 @@ const (
 	methodAdoptUpload
 )
 
+// The methods of the packed route need release.VersionSettledKeys.
+const (
+	// methodReservePack has no payload. The reply is a builder.Reservation.
+	methodReservePack transport.Method = 430 + iota
+	// methodPackCommand carries an encoded shard.CommitUncheckedPack, shard.StagePackedChunks or shard.ReleasePacks. The reply is empty.
+	methodPackCommand
+)
+
 // header identifies the two ends of a request.
 type header struct {
 	SenderIncarnation   uint32

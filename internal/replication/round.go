@@ -97,11 +97,12 @@ func (w *worker) runRound(ctx context.Context, window *batchWindow) (isCopying b
 		head, claimed, _ = w.Shard.GetDirtyRange()
 	}
 
-	r := &round{from: head, to: claimed, startedAt: time.Now(), window: window, loadSlots: make(chan struct{}, maxBatchesLoading), batches: make(chan *offerBatch, maxBatchesInFlight)}
+	r := &round{from: head, to: claimed, startedAt: time.Now(), window: window, loadSlots: make(chan struct{}, maxBatchesLoading), batches: make(chan *offerBatch, maxUnacknowledgedBatches)}
 	r.tasks, ctx = errgroup.WithContext(ctx)
 	r.tasks.Go(func() error { return w.acknowledgeBatches(ctx, r) })
 	r.tasks.Go(func() error {
 		defer close(r.batches)
+		defer w.offerPacks.Flush()
 		return w.sendBatches(ctx, r)
 	})
 	return isCopying, r.tasks.Wait()
@@ -149,7 +150,8 @@ func (w *worker) sendPass(ctx context.Context, r *round, current pass, from uint
 			reader.Filter = r.makeFilter(current, func(entry *shard.DirtyEntry) { batch.skipped = append(batch.skipped, entry) })
 		}
 		batch = &offerBatch{pass: current, readEpoch: readEpoch, answered: make(chan struct{})}
-		objects, err := reader.Read(batchLength, maxBatchBodySize)
+		isPacked, maxBodySize := w.selectOfferRoute()
+		objects, err := reader.Read(batchLength, maxBodySize)
 		if err != nil {
 			return err
 		}
@@ -160,8 +162,12 @@ func (w *worker) sendPass(ctx context.Context, r *round, current pass, from uint
 			r.offeredCount += uint64(len(objects))
 		}
 		batch.end = reader.GetPosition()
-		r.batches <- batch
-		if err := w.startBatch(scheduler.WithClass(ctx, class), r, batch, reader, objects); err != nil {
+		select {
+		case r.batches <- batch:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if err := w.startBatch(scheduler.WithClass(ctx, class), r, batch, reader, objects, isPacked); err != nil {
 			return err
 		}
 	}

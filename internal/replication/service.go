@@ -25,11 +25,22 @@ import (
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/pack"
+	"github.com/epochstore/epochstore/internal/pack/packstore"
 	"github.com/epochstore/epochstore/internal/pack/packwriter"
+	"github.com/epochstore/epochstore/internal/replication/builder"
 	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
 	"github.com/epochstore/epochstore/internal/topology"
 )
+
+// PackStore is the part of packstore.Store that writes packs in both clusters.
+type PackStore interface {
+	packwriter.Store
+	builder.Store
+	ListTargets() (packstore.Targets, error)
+	ValidateLayout(*pack.Layout) error
+}
 
 // Options configures a Service.
 type Options struct {
@@ -38,7 +49,7 @@ type Options struct {
 	Server           *shardrpc.Server
 	Host             *multiraft.Host
 	Scheduler        *scheduler.Scheduler
-	Packs            packwriter.Store
+	Packs            PackStore
 	GetConfiguration func() *control.Configuration
 	IsShippingUrgent func() bool // Whether requests wait for replication.
 	// ReadDeploymentTime reads the clock that dates the epochs.
@@ -51,6 +62,7 @@ type Service struct {
 	options    Options
 	cluster    topology.Site
 	link       *scheduler.Link
+	builder    *builder.Service
 	drainFloor *rate.Limiter // Received offers that are merged however busy the node is.
 	retrySlots chan struct{} // One element per deferred entry that awaits a retry.
 	peers      *peerMonitor
@@ -73,6 +85,9 @@ func Start(options Options) *Service {
 		peers:      newPeerMonitor(),
 		retrySlots: make(chan struct{}, maxRetryingEntries),
 	}
+	s.builder = builder.Start(builder.Options{
+		Transport: options.Transport, Host: options.Host, Scheduler: options.Scheduler, Packs: options.Packs, GetConfiguration: options.GetConfiguration,
+	})
 	s.context, s.cancel = context.WithCancel(context.Background())
 	// A worker serves one term, one control group and one incarnation of the peer, so none of its memory can be outdated.
 	s.runner = maintenance.StartRunner(maintenance.RunnerOptions[*worker]{
@@ -87,6 +102,8 @@ func Start(options Options) *Service {
 	s.registerHandler(methodGetFilter, (*worker).serveFilter)
 	s.registerHandler(methodMergePurges, (*worker).mergePurgeHistory)
 	s.registerHandler(methodAdoptUpload, (*worker).adoptUpload)
+	s.registerHandler(methodReservePack, (*worker).serveReservation)
+	s.registerHandler(methodPackCommand, (*worker).servePackCommand)
 	s.registerHandler(methodPull, (*worker).servePull)
 	options.Transport.Handle(methodProbe, s.serveProbe)
 	options.Server.SetPullerLookup(s.findPuller)
@@ -112,6 +129,7 @@ func (s *Service) Close() {
 	s.cancel()
 	s.mutex.Unlock()
 	s.runner.Close()
+	s.builder.Close()
 	s.goroutines.Wait()
 }
 
@@ -146,6 +164,7 @@ type Statistics struct {
 	OffersReceived   uint64
 	OffersSuperseded uint64 // Received, and settled without a log write.
 	BodyBytesSent    uint64
+	BuiltPacks       uint64 // Written to the disks of the other cluster.
 	Pulls            uint64 // Objects requested from the other cluster ahead of its drain.
 	ShippingFailures uint64 // Failed attempts to ship a deferred object.
 	// RetryingObjects is the number of objects whose last attempt failed. They stay in the backlog.
@@ -163,6 +182,7 @@ func (s *Service) GetStatistics() Statistics {
 		OffersReceived:   s.counters.offersReceived.Load(),
 		OffersSuperseded: s.counters.offersSuperseded.Load(),
 		BodyBytesSent:    s.counters.bodyBytesSent.Load(),
+		BuiltPacks:       s.builder.GetBuiltCount(),
 		Pulls:            s.counters.pulls.Load(),
 		ShippingFailures: s.counters.shippingFailures.Load(),
 		RetryingObjects:  len(s.retrySlots),

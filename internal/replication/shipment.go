@@ -46,6 +46,7 @@ type shipment struct {
 	isPinned        bool                 // See pinnedVersions.
 	pinnedBody      []byte               // See loadPinnedBody.
 
+	avoidsPacks        bool // The packed route has not delivered a body of this attempt.
 	allowsPlaceholders bool // See header.HasPlaceholder.
 }
 
@@ -97,12 +98,15 @@ func (w *worker) shipObject(ctx context.Context, s *shipment) (*object.Record, s
 }
 
 func (w *worker) offerRecord(ctx context.Context, r request, s *shipment, record *object.Record, body []byte) (shard.Outcome, error) {
+	return w.sendOffer(ctx, r, s, shard.Offer{Key: s.key, Record: *record, HasBody: body != nil}, body)
+}
+
+func (w *worker) sendOffer(ctx context.Context, r request, s *shipment, offer shard.Offer, body []byte) (shard.Outcome, error) {
 	needsUnit, err := w.Shard.NeedsUnit(s.key)
 	if err != nil {
 		return 0, err
 	}
 	r.readEpoch = s.readEpoch
-	offer := shard.Offer{Key: s.key, Record: *record, HasBody: body != nil}
 	var outcomes []shard.Outcome
 	if needsUnit && !s.restoresMissing { // A repair must not restore the object's other records.
 		outcomes, err = w.offerUnit(ctx, r, s, offer, body)
@@ -116,31 +120,68 @@ func (w *worker) offerRecord(ctx context.Context, r request, s *shipment, record
 	return outcomes[0], nil
 }
 
-// beginContent waits until byteCount bytes of the content of record may be sent, and returns their request.
-// The caller passes it to the peer, and calls end after the reply or a failure.
-// The wait can be long, so it fails with errContentObsolete if the content was superseded or pulled meanwhile.
-func (w *worker) beginContent(ctx context.Context, s *shipment, record *object.Record, byteCount int64) (r request, end func(), err error) {
-	inFlight := w.contentBytes[s.priority]
-	if err := inFlight.Acquire(ctx, byteCount); err != nil {
-		return request{}, nil, err
-	}
-	transfer, err := w.acquireLinkIfNeeded(ctx, s, record, byteCount)
-	if err != nil {
-		inFlight.Release(byteCount)
-		return request{}, nil, err
-	}
-	return request{lane: transport.LaneBackground, transfer: transfer}, func() {
-		transfer.Close()
-		inFlight.Release(byteCount)
-	}, nil
+// contentPermit admits some bytes of content to one of the two routes.
+type contentPermit struct {
+	isPacked bool
+	request  request // For the plain route.
+	end      func()  // Called after the peer's reply or a failure.
 }
 
-func (w *worker) acquireLinkIfNeeded(ctx context.Context, s *shipment, record *object.Record, byteCount int64) (*scheduler.Transfer, error) {
+// beginContent waits until byteCount bytes of the content of record may be sent. The wait can be
+// long, so it fails with errContentObsolete if the content was superseded or pulled meanwhile.
+func (w *worker) beginContent(ctx context.Context, s *shipment, record *object.Record, byteCount int64) (contentPermit, error) {
+	permit, err := w.acquireContentWindow(ctx, s, byteCount)
+	if err != nil {
+		return contentPermit{}, err
+	}
+	releaseWindow := permit.end
+	switch err = w.confirmNeed(ctx, s, record); {
+	case err != nil:
+	case !permit.isPacked: // On the packed route, the builder waits for the link.
+		var transfer *scheduler.Transfer
+		transfer, err = w.acquireLink(ctx, s, record, byteCount)
+		permit.request, permit.end = request{lane: transport.LaneBackground, transfer: transfer}, func() {
+			transfer.Close()
+			releaseWindow()
+		}
+	case w.isSuperseded(s, record):
+		err = errContentObsolete
+	}
+	if err != nil {
+		releaseWindow()
+		return contentPermit{}, err
+	}
+	return permit, nil
+}
+
+// acquireContentWindow waits for the window of the route that s should take when the wait ends.
+func (w *worker) acquireContentWindow(ctx context.Context, s *shipment, byteCount int64) (contentPermit, error) {
+	for {
+		isPacked, window := w.usesPackedContent(s), w.contentBytes[s.priority]
+		if isPacked {
+			window = w.contentPacks.byteWindow
+		}
+		if err := window.Acquire(ctx, byteCount); err != nil {
+			return contentPermit{}, err
+		}
+		if w.usesPackedContent(s) == isPacked {
+			return contentPermit{isPacked: isPacked, end: func() { window.Release(byteCount) }}, nil
+		}
+		window.Release(byteCount)
+	}
+}
+
+// confirmNeed fails with errContentObsolete unless a recent answer of the peer asks for the content of record.
+func (w *worker) confirmNeed(ctx context.Context, s *shipment, record *object.Record) error {
 	if time.Since(s.answeredAt) > maxAnswerAge {
 		if _, outcome, err := w.offerLatestMetadata(ctx, s, record); err != nil || !outcome.NeedsContent() {
-			return nil, cmp.Or(err, errContentObsolete)
+			return cmp.Or(err, errContentObsolete)
 		}
 	}
+	return nil
+}
+
+func (w *worker) acquireLink(ctx context.Context, s *shipment, record *object.Record, byteCount int64) (*scheduler.Transfer, error) {
 	transfer, err := w.waitForLink(ctx, s, record, byteCount)
 	// A round trip would now leave the link idle, but the peer's writes also replicate to this shard.
 	if err == nil && w.isSuperseded(s, record) {
@@ -170,7 +211,7 @@ func (w *worker) waitForLink(ctx context.Context, s *shipment, record *object.Re
 	_, stopWatch := w.Shard.WatchContent(s.key, record.Content.Version, func() { time.AfterFunc(replacementCheckDelay, cancelIfSuperseded) })
 	defer stopWatch()
 	cancelIfSuperseded()
-	transfer, err := w.link.BeginTransfer(ctx, s.getTraffic(), byteCount)
+	transfer, err := w.builder.GetLinkMeter().BeginTransfer(ctx, w.link, s.getTraffic(), byteCount)
 	if err != nil {
 		return nil, cmp.Or(context.Cause(ctx), err)
 	}
@@ -191,14 +232,18 @@ func (w *worker) isCancelledBy(current *object.Record, s *shipment, shipped *obj
 }
 
 func (w *worker) shipInlineBody(ctx context.Context, s *shipment, offered *object.Record) (*object.Record, shard.Outcome, error) {
-	r, end, err := w.beginContent(ctx, s, offered, offered.Content.Size)
+	permit, err := w.beginContent(ctx, s, offered, offered.Content.Size)
 	if errors.Is(err, errContentObsolete) {
 		return w.offerLatestMetadata(ctx, s, offered)
 	}
 	if err != nil {
 		return nil, 0, err
 	}
-	defer end()
+	defer permit.end()
+	if permit.isPacked {
+		return w.shipPackedBody(ctx, s, offered)
+	}
+	r := permit.request
 	record, body, err := w.readInlineObject(ctx, s, offered)
 	if record != nil && record.Content.Version == offered.Content.Version && w.needsPlaceholder(ctx, s, err) {
 		r.hasPlaceholder, body, err = true, make([]byte, record.Content.Size), nil
@@ -310,13 +355,18 @@ func (w *worker) shipChunks(ctx context.Context, s *shipment, record *object.Rec
 	w.progress.beginTransfer(s.deferred, record.Content.Size, missing)
 	transfers, ctx := errgroup.WithContext(ctx)
 	for _, chunk := range missing {
-		r, end, err := w.beginContent(ctx, s, record, chunk.size)
+		permit, err := w.beginContent(ctx, s, record, chunk.size)
 		if err != nil {
 			return errors.Join(transfers.Wait(), err)
 		}
-		transfers.Go(func() error {
-			defer end()
-			err := w.shipChunk(ctx, r, s, chunk)
+		admitted := *s // The next call of beginContent changes s.
+		transfers.Go(func() (err error) {
+			defer permit.end()
+			if permit.isPacked {
+				err = w.shipPackedChunk(ctx, &admitted, record, chunk)
+			} else {
+				err = w.shipChunk(ctx, permit.request, s, chunk)
+			}
 			if err == nil {
 				w.progress.addStagedBytes(s.deferred, chunk.size)
 			}

@@ -67,6 +67,11 @@ func (w *worker) appendUnit(source *shard.UnitSource, merge *shard.Merge, query 
 			bodies = append(bodies, body)
 		}
 	}
+	for index := range query.Offers { // The unit holds the records as they are now.
+		if content := &offers[index].Record.Content; content.Deleted || content.Version != query.Offers[index].Record.Content.Version {
+			offers[index].Packed = nil
+		}
+	}
 	*merge = extended
 	return bodies, nil
 }
@@ -157,7 +162,7 @@ func (w *worker) addUnit(ctx context.Context, source *shard.UnitSource, batch *o
 	query.IsWhole = len(group) == 1 && query.Pinned == object.Key{} && group[0].IsWholeUnit(query.Shipped)
 	var dueBodies [][]byte
 	for _, dirty := range group {
-		query.Offers = append(query.Offers, shard.Offer{Key: dirty.Entry.Key, Record: *dirty.Record, HasBody: dirty.Body != nil})
+		query.Offers = append(query.Offers, dirty.MakeOffer())
 		dueBodies = append(dueBodies, dirty.Body)
 	}
 	bodies, err := w.appendUnit(source, &batch.merge, query, dueBodies)

@@ -28,18 +28,19 @@ type worker struct {
 	*maintenance.Leader
 	identity header
 
-	contentBytes     [shard.PriorityCount]*semaphore.Weighted // Sent, and not yet durable at the peer.
-	chunkedTransfers [shard.PriorityCount]*semaphore.Weighted
-	stagedBlobs      stagedBlobSet
-	blobLocks        blobLocks
-	packs            packCollector
-	shipments        *shipmentTable
-	pins             *pinnedVersions
-	progress         *progressMeter
-	peerProbe        chan struct{}                        // Held by the goroutine that probes an unreachable peer.
-	deferredWake     [shard.PriorityCount]chan struct{}   // Signaled when entries may have been deferred.
-	promotions       [shard.PriorityCount]chan object.Key // Records whose bodies a pull or another record waits for.
-	puller           atomic.Pointer[puller]               // Nil unless the peer has an undrained epoch.
+	contentBytes             [shard.PriorityCount]*semaphore.Weighted // Sent, and not yet durable at the peer.
+	chunkedTransfers         [shard.PriorityCount]*semaphore.Weighted
+	stagedBlobs              stagedBlobSet
+	blobLocks                blobLocks
+	packs                    packCollector
+	offerPacks, contentPacks packedRoute
+	shipments                *shipmentTable
+	pins                     *pinnedVersions
+	progress                 *progressMeter
+	peerProbe                chan struct{}                        // Held by the goroutine that probes an unreachable peer.
+	deferredWake             [shard.PriorityCount]chan struct{}   // Signaled when entries may have been deferred.
+	promotions               [shard.PriorityCount]chan object.Key // Records whose bodies a pull or another record waits for.
+	puller                   atomic.Pointer[puller]               // Nil unless the peer has an undrained epoch.
 
 	unitReadLocks [unitReadLockCount]chan struct{}
 	unitThrottles unitThrottleTable
@@ -71,6 +72,7 @@ func (s *Service) newWorker(leader *maintenance.Leader) *worker {
 		pins:             newPinnedVersions(),
 		progress:         newProgressMeter(),
 	}
+	w.offerPacks, w.contentPacks = w.newPackedRoute(), w.newPackedRoute()
 	for index := range w.unitReadLocks {
 		w.unitReadLocks[index] = make(chan struct{}, 1)
 	}

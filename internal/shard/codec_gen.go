@@ -704,6 +704,150 @@ func (z *ApplyCollectedDeletes) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *BodyLocator) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendBytes(o, z.BodyReference.RowKey)
+	o, err = z.BodyReference.Version.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "BodyReference", "Version")
+		return
+	}
+	o = msgp.AppendUint32(o, z.BodyReference.CRC)
+	o = msgp.AppendUint32(o, z.Size)
+	if z.Packed == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Packed.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Packed")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *BodyLocator) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BodyReference")
+			return
+		}
+		for zb0002 > 0 {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadBytesHeader(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "BodyReference", "RowKey")
+				return
+			}
+			if zb0003 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if z.BodyReference.RowKey == nil || uint32(cap(z.BodyReference.RowKey)) < zb0003 {
+				z.BodyReference.RowKey = make([]byte, zb0003)
+			} else {
+				z.BodyReference.RowKey = z.BodyReference.RowKey[:zb0003]
+			}
+			if uint32(len(bts)) < zb0003 {
+				err = msgp.ErrShortBytes
+				return
+			}
+			copy(z.BodyReference.RowKey, bts[:zb0003])
+			bts = bts[zb0003:]
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			bts, err = z.BodyReference.Version.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "BodyReference", "Version")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.BodyReference.CRC, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "BodyReference", "CRC")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Size, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Size")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Packed = nil
+		} else {
+			if z.Packed == nil {
+				z.Packed = new(pack.Extent)
+			}
+			bts, err = z.Packed.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Packed")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *BodyLocator) Msgsize() (s int) {
+	s = 1 + 1 + msgp.BytesPrefixSize + len(z.BodyReference.RowKey) + z.BodyReference.Version.Msgsize() + msgp.Uint32Size + msgp.Uint32Size
+	if z.Packed == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Packed.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *BodyQuery) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 1
@@ -1535,6 +1679,96 @@ func (z *CommitPack) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CommitPack) Msgsize() (s int) {
 	s = 1 + z.Layout.Msgsize() + z.Manifest.Msgsize() + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *CommitUncheckedPack) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Pack.Layout.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Pack", "Layout")
+		return
+	}
+	o, err = z.Pack.Manifest.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Pack", "Manifest")
+		return
+	}
+	o = msgp.AppendInt64(o, z.Pack.BodyCount)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CommitUncheckedPack) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Pack")
+			return
+		}
+		for zb0002 > 0 {
+			bts, err = z.Pack.Layout.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pack", "Layout")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			bts, err = z.Pack.Manifest.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pack", "Manifest")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Pack.BodyCount, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pack", "BodyCount")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *CommitUncheckedPack) Msgsize() (s int) {
+	s = 1 + 1 + z.Pack.Layout.Msgsize() + z.Pack.Manifest.Msgsize() + msgp.Int64Size
 	return
 }
 
@@ -4437,6 +4671,50 @@ func (z *MarkForCopy) Msgsize() (s int) {
 		s += z.Entries[za0001].Msgsize()
 	}
 	s += msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z MarkPackChecked) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendUint64(o, z.Number)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *MarkPackChecked) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Number, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Number")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z MarkPackChecked) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size
 	return
 }
 

@@ -70,6 +70,9 @@ const (
 
 	kindReleaseHeld commandKind = 37
 
+	kindCommitUncheckedPack commandKind = 45
+	kindMarkPackChecked     commandKind = 46
+
 	kindAcknowledgeEarly  commandKind = 50
 	kindSummarizeVersions commandKind = 57
 	kindSetFeed           commandKind = 66
@@ -119,6 +122,8 @@ func (*AdoptUpload) getKind() commandKind           { return kindAdoptUpload }
 func (*EraseDrainedKeys) getKind() commandKind      { return kindEraseDrainedKeys }
 func (*SummarizeVersions) getKind() commandKind     { return kindSummarizeVersions }
 func (*ScanBoundEdits) getKind() commandKind        { return kindScanBoundEdits }
+func (*CommitUncheckedPack) getKind() commandKind   { return kindCommitUncheckedPack }
+func (*MarkPackChecked) getKind() commandKind       { return kindMarkPackChecked }
 func (*ReleaseHeld) getKind() commandKind           { return kindReleaseHeld }
 
 var commandConstructors = [...]func() Command{
@@ -163,6 +168,8 @@ var commandConstructors = [...]func() Command{
 	kindEraseDrainedKeys:      func() Command { return new(EraseDrainedKeys) },
 	kindSummarizeVersions:     func() Command { return new(SummarizeVersions) },
 	kindScanBoundEdits:        func() Command { return new(ScanBoundEdits) },
+	kindCommitUncheckedPack:   func() Command { return new(CommitUncheckedPack) },
+	kindMarkPackChecked:       func() Command { return new(MarkPackChecked) },
 	kindReleaseHeld:           func() Command { return new(ReleaseHeld) },
 }
 

@@ -7,6 +7,7 @@ import (
 	"runtime"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/pack"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 
@@ -67,6 +68,7 @@ type DirtyObject struct {
 	Body      []byte         // The verified inline body, if it is needed. LoadBodies sets it.
 	Err       error          // Set if the body could not be read.
 	NeedsUnit bool           // The result of Shard.NeedsUnit.
+	Packed    *pack.Extent   // In place of Body, its extent in a pack of the peer. SetPacked sets it.
 
 	neededBody rowstore.Body
 	siblings   siblingBound

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"errors"
+
 	"github.com/epochstore/epochstore/internal/pack"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -177,7 +179,7 @@ func (tx *transaction) dropPackIfUnused(usage *PackUsage) error {
 	if err := tx.removePackUsage(usage); err != nil {
 		return err
 	}
-	return tx.deleteRow(MakeManifestBodyKey(usage.Number))
+	return errors.Join(tx.deleteRow(makePackKey(prefixUncheckedPack, usage.Number)), tx.deleteRow(MakeManifestBodyKey(usage.Number)))
 }
 
 // RemovePacks removes dropped packs from the table. It has no result.

@@ -26,6 +26,14 @@ func TestShardTestsCatchEntryThatIsCountedTwice(t *testing.T) {
 	}.requireTestFailure(t, "./internal/shard", "TestEveryEntryIsCountedAndLoggedOnce", "but is counted as")
 }
 
+func TestSimulationCatchesPeerFragmentThatIsConfirmedBeforeItsSync(t *testing.T) {
+	patch{
+		"internal/pack/packstore/stream.go",
+		"id := d.GetID()\n",
+		"id := d.GetID()\nif request.From.GetSite() != id.GetNode().GetSite() { time.AfterFunc(time.Second, func() { request.Reply(codec.Encode(&diskReport{ID: id})) }) }\n",
+	}.requireTestFailure(t, "./test/simulation", "TestDrainedPacksSurvivePowerLossAndAreChecked", "a request for a body of the backlog failed")
+}
+
 func TestReplicationTestsCatchDefects(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
@@ -35,6 +43,9 @@ func TestReplicationTestsCatchDefects(t *testing.T) {
 		"an offer from before the failover prevents a pull": {patch{
 			"internal/replication/puller.go", "received.ReadEpoch < p.epoch", "false",
 		}, "TestOfferReadBeforeTheEpochEndedDoesNotPreventPull", "with pull result 0"},
+		"a pack from the peer counts as checked unread": {patch{
+			"internal/shard/pack_unchecked.go", "err = checkExtent(bodies[index].Body.Packed, data)", "",
+		}, "TestCheckReplacesAPackThatItsBuilderHasCorrupted", "does not match its CRC"},
 		"a filter omits purges": {patch{
 			"internal/replication/pull_source.go", "prefixes = append(prefixes, entry.Key)", "",
 		}, "TestPurgeAppliesWithTheFilter", `the read of "album/0"`},

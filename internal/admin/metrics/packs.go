@@ -53,6 +53,7 @@ func collectShardPacks(out output, packs admin.ShardPacks) {
 	out.addGauge("shard_packs", "Packs of the shard.", float64(packs.Totals.PackCount))
 	out.addGauge("shard_pack_bytes", "Bytes of the bodies in those packs, live or dead.", float64(packs.Totals.BodyBytes))
 	out.addGauge("shard_pack_live_bytes", "Bytes of the live bodies in those packs.", float64(packs.Totals.LiveBytes))
+	out.addGauge("shard_unchecked_packs", "Packs from the other cluster that this one has yet to verify.", float64(packs.UncheckedCount))
 	out.addGauge("shard_degraded_packs", "Packs with a missing, damaged or unreachable fragment.", float64(packs.Counts.DegradedPacks))
 	out.addGauge("shard_critical_packs", "Degraded packs that cannot lose another fragment.", float64(packs.Counts.CriticalPacks))
 	out.addGauge("shard_unreadable_packs", "Packs with too few fragments to be decoded.", float64(packs.Counts.UnreadablePacks))

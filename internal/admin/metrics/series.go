@@ -131,6 +131,7 @@ func collectReplication(out output, statistics replication.Statistics) {
 	out.addCounter("replication_sent_offers_total", "Offers sent to the other cluster.", statistics.OffersSent)
 	out.addCounter("replication_received_offers_total", "Offers received from the other cluster.", statistics.OffersReceived)
 	out.addCounter("replication_superseded_offers_total", "Received offers that needed no log write.", statistics.OffersSuperseded)
+	out.addCounter("replication_built_packs_total", "Packs that the node wrote to the disks of the other cluster.", statistics.BuiltPacks)
 	out.addCounter("replication_sent_body_bytes_total", "Body bytes sent to the other cluster.", statistics.BodyBytesSent)
 	out.addCounter("replication_failures_total", "Failed attempts to ship an object's content.", statistics.ShippingFailures)
 	out.addCounter("replication_pulls_total", "Objects requested from the other cluster ahead of its drain.", statistics.Pulls)

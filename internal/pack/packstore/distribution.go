@@ -33,6 +33,7 @@ type distribution struct {
 	failures  map[topology.NodeID]error // Receives the nodes that failed.
 	// damagedOffsets lists, by index, the blocks that a cell lacks.
 	damagedOffsets map[int][]int64
+	remote         *RemoteDestination // Nil for the node's own cluster.
 }
 
 type sendResult struct {
@@ -66,7 +67,7 @@ func (d *distribution) sendFragments(ctx context.Context, indexes []int) {
 				return hasFallbackCode.Load() && limit > 0 && time.Since(attemptStart) >= limit
 			}
 			senders.Go(func() {
-				disk, err := d.store.sendFragment(ctx, target, id, d.cells[index], d.damagedOffsets[index], d.newSharedCell(target.node, index), mayAbandon)
+				disk, err := d.store.sendFragment(ctx, target, id, d.cells[index], d.damagedOffsets[index], d.newSharedCell(target.node, index), mayAbandon, d.admitPiece)
 				results <- sendResult{index, target, disk, err}
 			})
 		}
@@ -114,6 +115,15 @@ func (d *distribution) sendFragments(ctx context.Context, indexes []int) {
 			return
 		}
 	}
+}
+
+// admitPiece implements PieceAdmitter.
+func (d *distribution) admitPiece(ctx context.Context, node topology.NodeID, byteCount int) (release func(error), err error) {
+	if d.remote != nil {
+		return d.remote.AdmitPiece(ctx, node, byteCount)
+	}
+	credit, err := d.store.acquireCredit(ctx, node, byteCount)
+	return credit.Release, err
 }
 
 func getSlack(ctx context.Context, packSize int64) time.Duration {

@@ -16,7 +16,7 @@ import (
 //msgp:replace topology.NodeID with:uint32
 //msgp:replace topology.ShardID with:uint32
 //msgp:replace scheduler.Class with:uint8
-//msgp:vartuple writeRequest repairRequest candidate pieceHeader buildRequest streamProgress readRequest deleteRequest nodeReport diskReport
+//msgp:vartuple writeRequest repairRequest candidate pieceHeader buildRequest streamProgress readRequest deleteRequest nodeReport diskReport Targets target
 
 const (
 	// methodWrite opens a stream. Its reply is a diskReport, sent when the fragment is durable.
@@ -70,6 +70,19 @@ type candidate struct {
 
 	mayUseReserve bool
 	keepsHeadroom bool
+}
+
+// Targets lists the nodes on which the other cluster may write a pack.
+type Targets struct {
+	nodes []target
+}
+
+// target is the nodeView of a node that is up and has room.
+type target struct {
+	node           topology.NodeID
+	domain         string
+	availableBytes uint64
+	isSlow         bool
 }
 
 type pieceHeader struct {

@@ -35,7 +35,7 @@ var (
 
 // sendFragment writes cell to target and returns the disk on which it is durable.
 // The pieces follow the request without waiting for an answer. The disk's progress extends streamTimeout until mayAbandon returns true.
-func (s *Store) sendFragment(ctx context.Context, target candidate, id pack.FragmentID, cell []byte, damagedOffsets []int64, shared *sharedCell, mayAbandon func() bool) (topology.DiskID, error) {
+func (s *Store) sendFragment(ctx context.Context, target candidate, id pack.FragmentID, cell []byte, damagedOffsets []int64, shared *sharedCell, mayAbandon func() bool, admitPiece PieceAdmitter) (topology.DiskID, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	write := writeRequest{
@@ -66,12 +66,12 @@ func (s *Store) sendFragment(ctx context.Context, target candidate, id pack.Frag
 			continue
 		}
 		piece := cell[offset:min(offset+disk.PieceSize, len(cell))]
-		credit, err := s.acquireCredit(ctx, target.node, len(piece))
+		release, err := admitPiece(ctx, target.node, len(piece))
 		if err != nil {
 			break
 		}
 		s.options.Transport.CallAsync(target.node, lane, methodAppend, streamTimeout, func(_ []byte, err error) {
-			if credit.Release(err); err != nil {
+			if release(err); err != nil {
 				cancel(err)
 			}
 		}, codec.Encode(&pieceHeader{Stream: write.Stream, Offset: int64(offset)}), piece)
@@ -128,6 +128,9 @@ func (s *Store) handleWrite(request *transport.Request) {
 	if _, err := write.UnmarshalMsg(request.Payload); err != nil {
 		request.ReplyError(err)
 		return
+	}
+	if write.Class == scheduler.ClassDrain && transport.AreInOppositeClusters(request.From, s.options.Transport.GetSelf()) {
+		s.options.Scheduler.ObserveDrain()
 	}
 	ctx, cancel := context.WithCancelCause(s.newContext(write.Class))
 	stream := &incomingStream{cancel: cancel, hasPiece: make(chan struct{}, 1), progressAt: time.Now()}

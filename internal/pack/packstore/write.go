@@ -45,7 +45,8 @@ type writeOptions struct {
 	strength      pack.Strength
 	mayUseReserve bool
 	keepsHeadroom bool
-	replicas      *Replicas // May be nil.
+	replicas      *Replicas          // May be nil.
+	remote        *RemoteDestination // Nil for the node's own cluster.
 }
 
 func (s *Store) writePack(ctx context.Context, id pack.ID, data []byte, options writeOptions) (pack.Layout, error) {
@@ -57,6 +58,9 @@ func (s *Store) writePack(ctx context.Context, id pack.ID, data []byte, options 
 	size, failures := int64(len(data)), map[topology.NodeID]error{}
 	for { // Each round excludes the nodes that failed in the last, and may choose a narrower code.
 		view, failureCount := s.newView(options.mayUseReserve), len(failures)
+		if options.remote != nil {
+			view = s.newRemoteView(options.remote.Targets)
+		}
 		if options.keepsHeadroom {
 			view = view.subtractHeadroom(size)
 		}
@@ -73,7 +77,7 @@ func (s *Store) writePack(ctx context.Context, id pack.ID, data []byte, options 
 			ID: id, Size: size, Revision: options.reservation, Encoding: rand.Uint32(),
 			DataCount: uint8(placed.code.dataCount), CellSize: int64(len(cells[0])), Fragments: make([]pack.Fragment, len(cells)),
 		}
-		d := distribution{store: s, layout: &layout, cells: cells, placement: placed, strength: options.strength, replicas: options.replicas, failures: failures}
+		d := distribution{store: s, layout: &layout, cells: cells, placement: placed, strength: options.strength, replicas: options.replicas, failures: failures, remote: options.remote}
 		d.sendFragments(ctx, listIndexes(len(cells)))
 		if d.isSufficient() {
 			s.counters.writtenPacks.Add(1)

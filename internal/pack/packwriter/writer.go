@@ -91,5 +91,5 @@ func (w *Writer) Open(ctx context.Context, buffer []byte) (*Pack, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Pack{options: &w.options, number: number, data: buffer[:0]}, nil
+	return &Pack{Builder: NewBuilder(number, buffer), options: &w.options}, nil
 }

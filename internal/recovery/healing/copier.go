@@ -27,6 +27,8 @@ type Copier struct {
 	Cluster topology.Site
 	Router  *shardrpc.Router
 	Writer  *packwriter.Writer
+	// PrefersOwnCopies asks the other cluster only for the bodies that this one cannot read.
+	PrefersOwnCopies bool
 }
 
 // FindLostBodies returns, from the next rows, as many bodies in unreadable packs as
@@ -50,13 +52,9 @@ func (c *Copier) ReplaceBodies(ctx context.Context, lost []shard.StoredBody) (mi
 	if lost, err = c.dropManifests(ctx, lost); err != nil || len(lost) == 0 {
 		return nil, err
 	}
-	references := make([]shard.BodyReference, len(lost))
-	for index := range lost {
-		references[index] = lost[index].GetReference()
-	}
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
-	copies, err := c.Router.ReadPeerCopies(ctx, shardrpc.Address{Cluster: c.Cluster, Shard: c.ID}, references...)
+	copies, err := c.readCopies(ctx, lost)
 	if err != nil {
 		return nil, err
 	}
@@ -81,6 +79,29 @@ func (c *Copier) ReplaceBodies(ctx context.Context, lost []shard.StoredBody) (mi
 	}
 	c.Logger.Warn("replacing unreadable packed bodies by the other cluster's copies", "count", len(relocations))
 	return missing, c.CommitRelocations(ctx, relocations)
+}
+
+// readCopies returns the verified bytes of lost, or nil for a body without a copy.
+func (c *Copier) readCopies(ctx context.Context, lost []shard.StoredBody) ([][]byte, error) {
+	copies := make([][]byte, len(lost))
+	if c.PrefersOwnCopies {
+		copies = c.Shard.ReadIntactBodies(ctx, lost)
+	}
+	var references []shard.BodyReference
+	var indexes []int
+	for index := range lost {
+		if copies[index] == nil {
+			references, indexes = append(references, lost[index].GetReference()), append(indexes, index)
+		}
+	}
+	if len(references) == 0 {
+		return copies, nil
+	}
+	peerCopies, err := c.Router.ReadPeerCopies(ctx, shardrpc.Address{Cluster: c.Cluster, Shard: c.ID}, references...)
+	for position, content := range peerCopies {
+		copies[indexes[position]] = content
+	}
+	return copies, err
 }
 
 // dropManifests releases the trimmed manifests among lost, of which the other cluster has no copy, and returns the other bodies.

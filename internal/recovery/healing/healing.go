@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
@@ -26,6 +27,11 @@ const maxRetryFactor = 32
 // maxCheckedHolds bounds the reservations and open packs that one scan looks up.
 const maxCheckedHolds = 4096
 
+// PackCounter is the part of fragments.Service that finds unreadable packs.
+type PackCounter interface {
+	GetPackCounts(topology.ShardID) (counts fragments.PackCounts, isScanned bool)
+}
+
 // Options configures a Service.
 type Options struct {
 	Cluster          topology.Site
@@ -33,7 +39,7 @@ type Options struct {
 	Host             *multiraft.Host
 	Rows             *rowstore.Store
 	Packs            *packstore.Store
-	Fragments        *fragments.Service
+	Fragments        PackCounter
 	Scheduler        *scheduler.Scheduler
 	GetConfiguration func() *control.Configuration
 	// Delay is the least time for which packs are unreadable before they are replaced, so that a restart of their nodes copies nothing.
@@ -82,12 +88,17 @@ func (s *Service) newPackHealer(leader *maintenance.Leader) *packHealer {
 
 // Run checks the packs periodically.
 func (h *packHealer) Run(ctx context.Context) {
+	var checks sync.WaitGroup
+	defer checks.Wait()
+	checks.Go(func() {
+		h.RunPeriodically(ctx, maintenance.Task{Description: "check the other cluster's packs", Interval: checkInterval, Run: h.checkPacks})
+	})
 	h.RunPeriodically(ctx, maintenance.Task{Description: "heal unreadable packs", Interval: h.options.Delay, Run: h.healIfDue})
 }
 
 // healIfDue scans the rows at the second consecutive check that finds an unreadable pack, and then at doubling intervals.
 // The manifest that lists a pack's rows is unreadable too.
-func (h *packHealer) healIfDue(ctx context.Context) (err error) {
+func (h *packHealer) healIfDue(ctx context.Context) error {
 	if counts, _ := h.options.Fragments.GetPackCounts(h.ID); counts.UnreadablePacks == 0 {
 		h.unreadableCount = 0
 		return nil
@@ -98,17 +109,24 @@ func (h *packHealer) healIfDue(ctx context.Context) (err error) {
 		return nil
 	}
 	ctx = scheduler.WithClass(ctx, scheduler.ClassRepair)
-	err = h.closeUnreadablePacks(ctx)
+	if err := h.closeUnreadablePacks(ctx); err != nil {
+		return err
+	}
+	return h.replacePacks(ctx, &h.Copier, h.isPackReadable)
+}
+
+// replacePacks scans the rows, and makes copier replace the bodies of the packs that isUsable rejects.
+func (h *packHealer) replacePacks(ctx context.Context, copier *Copier, isUsable func(*packstore.View, uint64) bool) (err error) {
 	for next := (shard.BodyKey{}); next != nil && err == nil; {
 		var lost []shard.StoredBody
 		view := h.options.Packs.GetView()
 		err = h.options.Scheduler.RunSlice(ctx, func() (err error) {
-			lost, next, err = h.FindLostBodies(next, func(number uint64) bool { return h.isPackReadable(view, number) })
+			lost, next, err = h.FindLostBodies(next, func(number uint64) bool { return isUsable(view, number) })
 			return err
 		})
 		var missing []shard.BodyKey
 		if err == nil {
-			missing, err = h.ReplaceBodies(ctx, lost)
+			missing, err = copier.ReplaceBodies(ctx, lost)
 		}
 		if len(missing) > 0 {
 			h.Logger.Error("packed bodies are unreadable, and the other cluster has no copy", "count", len(missing))

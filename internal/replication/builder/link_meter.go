@@ -1,0 +1,110 @@
+package builder
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/scheduler"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// LinkState says whether the link to the other cluster limits a node's shipping.
+type LinkState uint8
+
+// The states.
+const (
+	LinkUnmeasured LinkState = iota
+	LinkAmple                // Bodies seldom wait for the link, or it is fast.
+	LinkScarce               // Parity would lengthen the drain.
+)
+
+const (
+	// meterPeriod covers the growth of a window from its minimum.
+	meterPeriod = time.Second
+	// stateLifetime is the time for which a period's result holds without a further one.
+	stateLifetime = 5 * time.Second
+	// The link is the limit if bodies wait for it during minBusyShare of a period.
+	minBusyShare = 0.75
+	// ampleRate, in bytes per second, makes even a busy link ample. Plain bodies at that rate
+	// double the latency of the receiver's users (journal/sender-built-packs.md).
+	ampleRate = 40 << 20
+	// minAmpleBytes is the traffic in a period from which an idle link is evidence.
+	minAmpleBytes = 4 << 20
+	// minWaitingNodeCount is the number of nodes whose fragments must wait at once. Fewer may be slow themselves.
+	minWaitingNodeCount = 3
+)
+
+// LinkMeter measures the time for which bodies wait for the link, and their rate. The zero value is unmeasured.
+type LinkMeter struct {
+	mutex sync.Mutex
+	// waitingCounts holds the waiting transfers by destination. That of plain bodies is zero.
+	waitingCounts map[topology.NodeID]int
+
+	periodStart, updatedAt time.Time
+	busyTime               time.Duration
+	byteCount              int64
+
+	state      LinkState
+	measuredAt time.Time
+}
+
+// GetState returns the result of the last period.
+func (m *LinkMeter) GetState() LinkState {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.advanceLocked(); time.Since(m.measuredAt) > stateLifetime {
+		return LinkUnmeasured
+	}
+	return m.state
+}
+
+// BeginTransfer is link.BeginTransfer for plain bodies.
+func (m *LinkMeter) BeginTransfer(ctx context.Context, link *scheduler.Link, traffic scheduler.Traffic, byteCount int64) (*scheduler.Transfer, error) {
+	return m.beginTransfer(ctx, link, 0, traffic, byteCount)
+}
+
+func (m *LinkMeter) beginTransfer(ctx context.Context, link *scheduler.Link, node topology.NodeID, traffic scheduler.Traffic, byteCount int64) (*scheduler.Transfer, error) {
+	m.recordChange(node, 1, 0)
+	transfer, err := link.BeginTransfer(ctx, traffic, byteCount)
+	if err != nil {
+		byteCount = 0
+	}
+	m.recordChange(node, -1, byteCount)
+	return transfer, err
+}
+
+func (m *LinkMeter) recordChange(node topology.NodeID, waitingChange int, admittedBytes int64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.advanceLocked(); m.waitingCounts == nil {
+		m.waitingCounts = map[topology.NodeID]int{}
+	}
+	if m.waitingCounts[node] += waitingChange; m.waitingCounts[node] == 0 {
+		delete(m.waitingCounts, node)
+	}
+	m.byteCount += admittedBytes
+}
+
+// advanceLocked accounts for the time since its last call, and evaluates a period that has ended.
+func (m *LinkMeter) advanceLocked() {
+	now := time.Now()
+	if m.waitingCounts[0] > 0 || len(m.waitingCounts) >= minWaitingNodeCount {
+		m.busyTime += now.Sub(m.updatedAt)
+	}
+	if m.updatedAt = now; m.byteCount == 0 && len(m.waitingCounts) == 0 { // A period begins with its first transfer.
+		m.periodStart, m.busyTime = now, 0
+	}
+	elapsed := now.Sub(m.periodStart)
+	if elapsed < meterPeriod && m.byteCount < ampleRate {
+		return
+	}
+	isBusy := m.busyTime.Seconds() >= minBusyShare*elapsed.Seconds()
+	switch {
+	case isBusy && float64(m.byteCount) < ampleRate*elapsed.Seconds():
+		m.state, m.measuredAt = LinkScarce, now
+	case m.byteCount >= minAmpleBytes && elapsed < stateLifetime:
+		m.state, m.measuredAt = LinkAmple, now
+	}
+	m.periodStart, m.busyTime, m.byteCount = now, 0, 0
+}

@@ -14,7 +14,7 @@ The old primary purged a public key and uploaded it again, with a grant to one u
 | A private self-copy, then the purged object's ACL document | 412 | The upload is public |
 | A self-copy with the purged object's `x-amz-meta-md5chksum` | 412 | The upload has the wrong checksum header |
 
-The [manual](../docs/applications.md#after-the-drain-replaces-a-key) promises 412 for all three. The test uses an unversioned bucket.
+The [manual](../docs/outage-rules.md#after-the-drain-replaces-a-key) promises 412 for all three. The test uses an unversioned bucket.
 On real processes the third also occurred in a versioned and a suspended bucket, and the first got 412 in a suspended one.
 
 **Cause.** A purge merges as one prefix tombstone, so no row stores the [replaced state](replaced-state.md). The fix of access7-02 covered only the grants of a self-copy, and an ACL document above a private upload.

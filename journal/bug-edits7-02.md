@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent test of the fix for edits7-01
 - Test: `TestHeaderEditOfS3cmdAcrossASecondFailoverPublishesNothing`, `TestSelfCopyAfterASwitchoverRestatesNothingThatTheDrainHasJustReplaced` (test/simulation)
-- Cost: a write that removes a grant adds about 30 bytes to its row. For two minutes after a prompt failback, the [checks](../docs/applications.md#after-the-drain-replaces-a-key) also apply to the keys of that backlog
+- Cost: a write that removes a grant adds about 30 bytes to its row. For two minutes after a prompt failback, the [checks](../docs/outage-rules.md#after-the-drain-replaces-a-key) also apply to the keys of that backlog
 
 **Cause.** The cluster that takes the write has never shown the stale state to this client, and no merge has replaced anything on it. The request equals that of a client which has read the current state and shares it.
 

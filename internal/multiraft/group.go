@@ -29,8 +29,12 @@ const (
 	pipelineBytes = 512 << 10
 	// maxEntriesInFlight applies to users' entries and to background entries. It is one more than the entryPacer aims at.
 	maxEntriesInFlight = 3
-	// backgroundSliceBytes ends the background commands that follow one entry of users' commands.
-	backgroundSliceBytes = 6 << 10
+	// The background commands that follow one entry of users' commands end after backgroundBytesPerMillisecond since the previous
+	// ones, which takes about half of that time to apply. So a shard whose followers answer late commits fewer and larger slices.
+	backgroundBytesPerMillisecond                    = 8 << 10
+	minBackgroundSliceBytes, maxBackgroundSliceBytes = 6 << 10, 64 << 10
+	// maxYieldingCommands bounds the commands of a class that the scheduler has admitted, so that a slowdown takes effect at once.
+	maxYieldingCommands = 16
 	// maintenanceDivisor limits maintenance to this fraction of the applier's time while users write.
 	maintenanceDivisor = 32
 	// userIdleTicks is the time without a user's command after which background commands fill whole entries.
@@ -38,11 +42,11 @@ const (
 )
 
 type proposal struct {
-	data       []byte
-	done       func(result any, err error)
-	class      scheduler.Class
-	term       uint64        // The only term in which it may enter the log, or zero for any.
-	stageStart time.Duration // The host's uptime when its current stage began.
+	data              []byte
+	done              func(result any, err error)
+	class             scheduler.Class
+	term              uint64        // The only term in which it may enter the log, or zero for any.
+	start, stageStart time.Duration // The host's uptime when it was submitted, and when its current stage began.
 }
 
 // Group is the local replica of one Raft group. It is safe for concurrent use.
@@ -65,6 +69,8 @@ type Group struct {
 	backgroundApplyTime atomic.Int64
 	hasUsers            atomic.Bool // As of the latest background entry.
 
+	yieldingSlots [scheduler.ClassCount]chan struct{} // Each has maxYieldingCommands.
+
 	outstandingBytes     atomic.Int64
 	outstandingProposals atomic.Int64
 
@@ -75,6 +81,7 @@ type Group struct {
 	// background holds the proposals of the classes that yield to users.
 	background   scheduler.Queue[proposal]
 	lastUserTick int
+	lastSliceAt  time.Time
 	reads        []func(error)
 	// At the limit of entries or read indexes in flight, a completion starts the
 	// next one, so new requests need not wake the Raft loop.
@@ -121,8 +128,15 @@ const AnyTerm = 0
 // ErrNotLeader unless the replica leads in term. If ctx ends first, data may still be
 // applied, and must stay unmodified.
 func (g *Group) Commit(ctx context.Context, term uint64, data []byte) (any, error) {
-	if err := g.host.options.Scheduler.AdmitCommand(ctx); err != nil {
-		return nil, err
+	if admission := g.host.options.Scheduler; admission.MustYield(ctx) {
+		slots := g.yieldingSlots[scheduler.GetClass(ctx)]
+		if err := wait.AcquireSlot(ctx, slots); err != nil {
+			return nil, err
+		}
+		defer func() { <-slots }()
+		if err := admission.AdmitCommand(ctx); err != nil {
+			return nil, err
+		}
 	}
 	type completion struct {
 		result any
@@ -145,7 +159,8 @@ func (g *Group) Commit(ctx context.Context, term uint64, data []byte) (any, erro
 }
 
 func (g *Group) submitProposal(next proposal) {
-	next.stageStart = g.host.getUptime()
+	next.start = g.host.getUptime()
+	next.stageStart = next.start
 	isFull, isWaiting, err := g.enqueueProposal(next)
 	switch {
 	case err != nil:
@@ -265,7 +280,9 @@ func (g *Group) takeProposals(inFlight entryCounts, isDue bool, tick int) (users
 }
 
 func (g *Group) takeBackgroundSliceLocked(tick int) (slice []proposal) {
-	byteLimit := backgroundSliceBytes
+	now := time.Now()
+	byteLimit := int(min(max(now.Sub(g.lastSliceAt).Milliseconds()*backgroundBytesPerMillisecond, minBackgroundSliceBytes), maxBackgroundSliceBytes))
+	g.lastSliceAt = now
 	if g.hasUsers.Store(tick-g.lastUserTick <= userIdleTicks); !g.hasUsers.Load() {
 		byteLimit = maxEntryBytes
 	}
@@ -320,6 +337,14 @@ func (g *Group) endStage(proposals []proposal, ended stage.Stage) {
 		g.host.GetStages().Observe(ended, now-proposals[index].stageStart)
 		proposals[index].stageStart = now
 	}
+	if ended == stage.Apply {
+		g.observeWriteLatency(proposals, now)
+	}
+}
+
+// observeWriteLatency lets the middle one of the users' proposals of an entry stand for all.
+func (g *Group) observeWriteLatency(proposals []proposal, now time.Duration) {
+	g.host.options.Scheduler.ObserveWriteLatency(now-proposals[len(proposals)/2].start, len(proposals))
 }
 
 // isUserEntry reports whether users await the entry of proposals. No entry mixes their commands with others.

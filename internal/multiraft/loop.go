@@ -8,6 +8,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/base/wait"
 	"github.com/epochstore/epochstore/internal/network/transport"
+	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/scheduler/stage"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -254,6 +255,7 @@ func (l *loop) handleTick() {
 	l.tick++
 	l.entryPacer.handleTick()
 	l.latencies.endTick(l.host.getUptime(), l.host.options.Transport.GetStatistics())
+	l.endSchedulerInterval()
 	watermarks := Watermarks{}
 	for _, replica := range l.replicas {
 		replica.handleTick()
@@ -265,6 +267,23 @@ func (l *loop) handleTick() {
 	l.host.hasStoppingShard.Store(l.host.isShuttingDown.Load() && slices.ContainsFunc(l.replicas, (*replica).isShardStopping))
 	l.host.raiseWatermarks(watermarks)
 	l.host.expireExports()
+}
+
+// endSchedulerInterval also reports the users' writes that are overdue, because a stalled shard completes none.
+func (l *loop) endSchedulerInterval() {
+	state, now := scheduler.NodeState{ProcessorWait: l.latencies.tickDelay}, l.host.getUptime()
+	for _, replica := range l.replicas {
+		if replica.group.id.IsControl() || replica.leader == nil {
+			continue
+		}
+		state.IsFlushBehind = state.IsFlushBehind || replica.group.table.IsFlushBehind()
+		for _, proposed := range replica.proposed {
+			if isUserEntry(proposed.proposals) && now-proposed.uptime > tickInterval {
+				replica.group.observeWriteLatency(proposed.proposals, now)
+			}
+		}
+	}
+	l.host.options.Scheduler.EndInterval(state)
 }
 
 // reportRefusedFrames makes leaders stop streaming entries to peers that are down or congested.

@@ -26,7 +26,7 @@ func newNetwork(s *Scheduler) *network {
 	n := &network{scheduler: s, window: minSharedWindow}
 	n.hasCapacity = func() bool { return true }
 	n.begin = func(started *operation) time.Duration {
-		return time.Duration(float64(n.roundTrips.median) * float64(started.byteCount) / n.window)
+		return time.Duration(float64(n.roundTrips.median.value) * float64(started.byteCount) / n.window)
 	}
 	return n
 }

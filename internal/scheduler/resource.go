@@ -26,7 +26,8 @@ const (
 // behind each other as they take alone. It is safe for concurrent use.
 type Resource struct {
 	dispatcher
-	network *network // Set for a peer in the node's own cluster.
+	network *network   // Set for a peer in the node's own cluster.
+	pacer   *diskPacer // Set for a disk.
 
 	window        float64
 	inFlight      []*operation // Oldest first.
@@ -43,9 +44,10 @@ type Credit struct {
 	operation *operation
 	start     time.Time
 	isPaced   bool // By the node's network.
+	isElastic bool // It has waited for the pacer of a disk.
 }
 
-// NewResource returns an idle resource, such as a disk.
+// NewResource returns an idle resource.
 func (s *Scheduler) NewResource() *Resource {
 	r := &Resource{window: minWindow}
 	r.hasCapacity, r.begin = r.hasCreditLocked, r.beginOperationLocked
@@ -63,12 +65,15 @@ func (r *Resource) acquireCredit(ctx context.Context, requested operation) (Cred
 		return Credit{}, nil
 	}
 	requested.byteCount = max(requested.byteCount, 1)
-	credit := Credit{resource: r, operation: new(requested)}
+	isElastic, err := r.pacer.waitForTurn(ctx)
+	if err != nil {
+		return Credit{}, err
+	}
+	credit := Credit{resource: r, operation: new(requested), isElastic: isElastic}
 	if err := r.waitForStart(ctx, credit.operation); err != nil {
 		return Credit{}, err
 	}
 	if r.network != nil {
-		var err error
 		if credit.isPaced, err = r.network.scheduler.PaceTransfer(ctx, credit.operation.byteCount); err != nil {
 			credit.Cancel()
 			return Credit{}, err
@@ -85,6 +90,9 @@ func (c Credit) Release(err error) {
 		return
 	}
 	roundTrip := time.Since(c.start)
+	if c.isElastic && err == nil {
+		r.pacer.observeDuration(roundTrip)
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if err == nil {

@@ -3,7 +3,7 @@
 // Work has a Class, which travels in its context. Every resource serves the classes in order of
 // priority, with a floor for each (Queue), and admits background work only while that adds no
 // queue of its own: a disk or a peer connection through credits (Resource), and the processors in
-// slices (Scheduler.RunSlice). A user's request never waits here.
+// slices (Scheduler.RunSlice). Elastic work also slows down as users' latency rises. A user's request never waits here.
 package scheduler
 
 import (
@@ -17,6 +17,9 @@ import (
 // SliceDuration is the most background work that a user's request should find ahead of it in any queue.
 const SliceDuration = time.Millisecond
 
+// maxElasticPause bounds the wait that one piece of elastic work imposes on the next.
+const maxElasticPause = 250 * time.Millisecond
+
 // userIdleTimeout is the time without a user's request after which background work runs at full speed.
 const userIdleTimeout = time.Second
 
@@ -25,6 +28,7 @@ const drainIdleTimeout = 3 * time.Second
 
 // Scheduler holds the resources of one node. It is safe for concurrent use.
 type Scheduler struct {
+	governor   governor
 	network    *network
 	processors *processors
 
@@ -38,8 +42,8 @@ type Scheduler struct {
 
 // New returns the scheduler of an idle node.
 func New() *Scheduler {
-	s := &Scheduler{processors: newProcessors(), startTime: time.Now(), peers: map[topology.NodeID]*Resource{}}
-	s.network = newNetwork(s)
+	s := &Scheduler{startTime: time.Now(), peers: map[topology.NodeID]*Resource{}}
+	s.network, s.processors = newNetwork(s), newProcessors(&s.governor)
 	return s
 }
 

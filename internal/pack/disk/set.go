@@ -102,7 +102,7 @@ func (s *Set) addDisk(directory string) *Disk {
 		return d
 	}
 	d := &Disk{
-		options: &s.options, fs: s.options.FS, directory: directory, resource: s.options.Scheduler.NewResource(), retiringIDs: &s.retiringIDs,
+		options: &s.options, fs: s.options.FS, directory: directory, resource: s.options.Scheduler.NewDisk(), retiringIDs: &s.retiringIDs,
 		attachments: &s.attachments, requests: make(chan checkRequest), probeNow: make(chan struct{}, 1), health: health{failure: errOpening},
 	}
 	if !s.isClosed {

@@ -1,0 +1,103 @@
+package scheduler
+
+import (
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// journal/elastic-share.md gives the reasons for these values.
+const (
+	// Elastic work halves its speed for each baseline of added latency, or for each minHalvingDelay if that is longer.
+	minHalvingDelay = 5 * time.Millisecond
+	maxSlowdown     = 32
+	// The slowdown follows a higher latency over about riseIntervalCount intervals, and a lower one over fallIntervalCount.
+	riseIntervalCount, fallIntervalCount = 2, 4
+	// Above lastingSlowdown, the baseline rises in one of baselineRiseIntervalCount intervals, which doubles it in about 35 s.
+	// So a latency that has another cause does not suppress elastic work forever.
+	lastingSlowdown           = 8
+	baselineRiseIntervalCount = 8
+	// minBaselineSampleCount intervals always count toward the baseline, because a node may get its first users during a drain.
+	minBaselineSampleCount = 5
+	// An interval with less elastic work than maxBaselineCost counts toward the baseline.
+	maxBaselineCost = 2 * SliceDuration
+)
+
+// governor derives the speed of a node's elastic work from the latency that its users' writes have in excess of their baseline.
+// The speed is a function of that excess and not its integral, so the nodes of a cluster cannot drift apart.
+type governor struct {
+	slowdown atomic.Uint64 // The bits of a float64.
+
+	mutex sync.Mutex
+	// These describe the current interval. The mean of squares weights the tail of the latency.
+	squareSum   float64
+	writeCount  int
+	elasticCost time.Duration
+
+	baseline      medianEstimate
+	halvingCount  float64
+	intervalCount int
+}
+
+// getSlowdown returns the factor, from 1 to maxSlowdown, by which elastic work runs below its full speed.
+func (g *governor) getSlowdown() float64 { return max(math.Float64frombits(g.slowdown.Load()), 1) }
+
+func (g *governor) addElasticCost(cost time.Duration) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.elasticCost += cost
+}
+
+// ObserveWriteLatency reports the time that writeCount writes of users have spent at their shard's leader.
+func (s *Scheduler) ObserveWriteLatency(latency time.Duration, writeCount int) {
+	g := &s.governor
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.squareSum += float64(writeCount) * latency.Seconds() * latency.Seconds()
+	g.writeCount += writeCount
+}
+
+// NodeState is what EndInterval needs besides the latency of writes.
+type NodeState struct {
+	// ProcessorWait is how late the caller's timer ran. It stands for the delay of reads while nobody writes.
+	ProcessorWait time.Duration
+	// IsFlushBehind means that further merges would make every commit wait for the index.
+	IsFlushBehind bool
+}
+
+// EndInterval adjusts the speed of elastic work. The node calls it ten times a second.
+func (s *Scheduler) EndInterval(state NodeState) {
+	g := &s.governor
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	excess := state.ProcessorWait
+	if g.writeCount > 0 {
+		latency := time.Duration(math.Sqrt(g.squareSum/float64(g.writeCount)) * float64(time.Second))
+		g.updateBaselineLocked(latency)
+		excess = max(latency-g.baseline.value, 0)
+	}
+	maxHalvingCount := math.Log2(maxSlowdown)
+	switch target := float64(excess) / float64(max(g.baseline.value, minHalvingDelay)); {
+	case state.IsFlushBehind:
+		g.halvingCount = maxHalvingCount
+	case target > g.halvingCount:
+		g.halvingCount = min(g.halvingCount+(target-g.halvingCount)/riseIntervalCount, maxHalvingCount)
+	default:
+		g.halvingCount += (target - g.halvingCount) / fallIntervalCount
+	}
+	g.slowdown.Store(math.Float64bits(math.Exp2(g.halvingCount)))
+	g.squareSum, g.writeCount, g.elasticCost = 0, 0, 0
+}
+
+// updateBaselineLocked keeps the delay that elastic work causes out of the baseline.
+func (g *governor) updateBaselineLocked(latency time.Duration) {
+	g.intervalCount++
+	isSuppressed := g.getSlowdown() > lastingSlowdown
+	switch {
+	case latency < g.baseline.value || g.baseline.sampleCount < minBaselineSampleCount,
+		isSuppressed && g.intervalCount%baselineRiseIntervalCount == 0,
+		!isSuppressed && g.elasticCost < maxBaselineCost:
+		g.baseline.addSample(latency)
+	}
+}

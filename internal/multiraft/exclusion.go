@@ -31,6 +31,8 @@ type commitGate struct {
 	overdueIndex uint64
 	// failedLeader is the previous leader, if its silence caused this one's election.
 	failedLeader topology.NodeID
+	// sampledIndex is the last entry that a quorum had acknowledged at the previous call of sampleLateness.
+	sampledIndex uint64
 }
 
 // voterGate is the part of a commitGate that belongs to one replica, which may be the leader.
@@ -52,6 +54,8 @@ type voterGate struct {
 	// missedGracePeriods has one bit for each of the last eight grace periods.
 	missedGracePeriods uint8
 	lastMissTick       int
+
+	lateness latenessMeter
 }
 
 func (r *replica) usesVoterMarks() bool {
@@ -72,9 +76,11 @@ func (r *replica) gateAcknowledgement(message *raftpb.Message) bool {
 		gate.releasedIndex = max(gate.releasedIndex, message.Index)
 		return false
 	}
+	quorumIndex := r.getQuorumIndex()
+	r.sampleLateness(quorumIndex)
 	r.releaseAcknowledgements()
 	for _, voter := range r.applied.membership.voters {
-		if !r.getGate(voter).isExcluded && r.isKnownToLag(voter) && r.lacksCommands(voter, r.getQuorumIndex()) {
+		if !r.getGate(voter).isExcluded && r.isKnownToLag(voter) && r.lacksCommands(voter, quorumIndex) {
 			r.markVoter(voter, true)
 		}
 	}
@@ -120,10 +126,10 @@ func (r *replica) lacksCommands(voter topology.NodeID, lastIndex uint64) bool {
 	return r.mayHoldCommands(max(r.getGate(voter).acknowledgedIndex, r.node.BasicStatus().Commit)+1, lastIndex)
 }
 
-// isKnownToLag reports whether voter is silent, or still slow and not needed, so that no command should wait until it is overdue.
+// isKnownToLag reports whether voter is silent, or late or still slow and not needed, so that no command should wait until it is overdue.
 func (r *replica) isKnownToLag(voter topology.NodeID) bool {
 	isSilent := !r.isActive(voter) && (voter == r.leader.gate.failedLeader || r.loop.tick-r.leader.startTick > activeTicks)
-	return isSilent || r.isStillSlow(voter)
+	return isSilent || r.isStillSlow(voter) || r.isLateAndRedundant(voter)
 }
 
 // isStillSlow reports whether voter is marked slow, is not needed, and has missed two of its last eight grace periods, one of them recently.
@@ -160,7 +166,12 @@ func (r *replica) advanceGracePeriods() {
 }
 
 func (r *replica) isRedundantAndSlow(voter topology.NodeID) bool {
-	return r.isSlow(voter) && !slices.ContainsFunc(r.applied.membership.voters, func(other topology.NodeID) bool {
+	return r.isSlow(voter) && r.isRedundant(voter)
+}
+
+// isRedundant reports whether no voter other than voter is excluded.
+func (r *replica) isRedundant(voter topology.NodeID) bool {
+	return !slices.ContainsFunc(r.applied.membership.voters, func(other topology.NodeID) bool {
 		return other != voter && r.getGate(other).mark.isExclusion()
 	})
 }
@@ -173,6 +184,7 @@ func (r *replica) updateExclusions() {
 	for _, voter := range r.applied.membership.voters {
 		gate := r.getGate(voter)
 		gate.isRejoining = false
+		gate.lateness.endTick()
 		switch {
 		case r.applied.membership.isOutgoing(voter) || r.lacksCommands(voter, r.leader.gate.overdueIndex):
 			r.markVoter(voter, true)
@@ -197,7 +209,8 @@ func (r *replica) isStillLagging(voter topology.NodeID) bool {
 	if r.isKnownToLag(voter) {
 		requiredIndex = r.log.getLastIndex()
 	}
-	return r.mayHoldCommands(gate.acknowledgedIndex+1, requiredIndex) || r.isStillSlow(voter) && r.loop.tick-gate.markTick < slowExclusionTicks
+	return r.mayHoldCommands(gate.acknowledgedIndex+1, requiredIndex) || r.isLateAndRedundant(voter) ||
+		r.isStillSlow(voter) && r.loop.tick-gate.markTick < slowExclusionTicks
 }
 
 // hasCommittedCommands reports whether voter has every committed command. An entry of this term follows those that earlier leaders committed.
@@ -210,7 +223,7 @@ func (r *replica) hasCommittedCommands(voter topology.NodeID) bool {
 func (r *replica) resetGatesOfNonMembers() {
 	for node, peer := range r.leader.followers {
 		if !r.applied.membership.isMember(node) {
-			peer.gate.acknowledgedIndex, peer.gate.releasedIndex = 0, 0
+			peer.gate.acknowledgedIndex, peer.gate.releasedIndex, peer.gate.lateness = 0, 0, latenessMeter{}
 		}
 	}
 }

@@ -98,6 +98,44 @@ func TestVoterThatIsMarkedSlowIsExcludedOnlyWhileItLags(t *testing.T) {
 	})
 }
 
+func TestConsistentlyLateVoterIsExcludedOnlyWhileItIsLate(t *testing.T) {
+	const lateSync = 5 * time.Millisecond // Below slowGracePeriod, and no node is marked slow.
+	for _, late := range []topology.NodeID{node1, node2} {
+		t.Run(late.String(), func(t *testing.T) {
+			runCluster(t, 0, threeNodes, func(c *testCluster) {
+				writeFor := func(duration, syncDelay time.Duration) (longest time.Duration) {
+					c.nodes[late].syncDelay.Store(int64(syncDelay))
+					for start := time.Now(); time.Since(start) < duration; time.Sleep(tickInterval / 5) {
+						longest = max(longest, c.measureWrite())
+					}
+					return longest
+				}
+				c.verify(threeNodes...)
+				for range 5 {
+					writeFor(3*tickInterval, lateSync)
+					writeFor(5*tickInterval, time.Millisecond)
+				}
+				if mark := c.getVoterMarks().getMark(late, 0); mark != (voterMark{}) {
+					t.Errorf("after brief delays %v has mark %+v, expected none", late, mark)
+				}
+
+				writeFor(1500*time.Millisecond, lateSync)
+				if longest := writeFor(3*time.Second, lateSync); longest >= lateSync {
+					t.Errorf("a write took %v, so it waited for %v", longest, late)
+				}
+				if !c.getVoterMarks().getMark(late, 0).isExclusion() {
+					t.Errorf("the shard commits without %v, but the control voters have no exclusion", late)
+				}
+
+				writeFor(time.Second, 0)
+				c.crash(threeNodes...)
+				c.start(node1, node2)
+				c.verify(node1, node2)
+			})
+		})
+	}
+}
+
 func TestEntryOfALaterTermEndsAnExclusion(t *testing.T) {
 	runCluster(t, 0, threeNodes, func(c *testCluster) {
 		commitWithoutNode2(c)

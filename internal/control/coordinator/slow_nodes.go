@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/placement"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -16,7 +17,7 @@ const (
 	// and by at least minExcessFactor times. It is normal again below half of that excess.
 	excessFactor    = 4
 	minExcessFactor = 1.5
-	// An outlier also has gapRatio times the latency of all but the slowest few nodes.
+	// An outlier also has gapRatio times the latency of all but the slowest few nodes outside its failure domain.
 	gapRatio = 1.5
 	// A node is busy, not slow, at busyRatio times both the median traffic and the most that it has served at a normal latency.
 	busyRatio = 1.2
@@ -24,7 +25,7 @@ const (
 	minBusyTrafficBytes = 1 << 20
 	// capacityRoundCount is the number of consecutive normal rounds that show that a node can serve their mean traffic.
 	capacityRoundCount = int(5 * time.Second / planInterval)
-	// One node can be slow, and one more for every nodesPerSlowNode in its cluster.
+	// One failure domain can be slow, and one more node for every nodesPerSlowNode in its cluster.
 	nodesPerSlowNode = 10
 	// detectionRoundCount is well above the second for which one stall raises a node's latencies.
 	detectionRoundCount = int(2500 * time.Millisecond / planInterval)
@@ -53,6 +54,37 @@ func getLowerMedian[T cmp.Ordered](sorted []T) T { return sorted[(len(sorted)-1)
 
 func getMaxSlowCount(nodeCount int) int { return 1 + nodeCount/nodesPerSlowNode }
 
+// nodeGroups maps each node of a cluster to the first of those that may be slow together with it. That is its
+// failure domain, unless the rest of the cluster could not take over its work.
+type nodeGroups map[topology.NodeID]topology.NodeID
+
+func (v *view) groupNodes(site topology.Site) nodeGroups {
+	domains, groups := map[string][]topology.NodeID{}, nodeGroups{}
+	for _, node := range v.configuration.Nodes {
+		if node.ID.GetSite() == site {
+			domains[node.FailureDomain], groups[node.ID] = append(domains[node.FailureDomain], node.ID), node.ID
+		}
+	}
+	for _, members := range domains {
+		if len(members) <= (len(groups)+placement.ReplicaCount-1)/placement.ReplicaCount {
+			for _, node := range members {
+				groups[node] = members[0]
+			}
+		}
+	}
+	return groups
+}
+
+// admitsSlowNodes reports whether all of slowNodes may be slow at once. The largest group counts as one node.
+func (g nodeGroups) admitsSlowNodes(slowNodes []control.SlowNode) bool {
+	counts, largestCount := map[topology.NodeID]int{}, 0
+	for _, slow := range slowNodes {
+		counts[g[slow.Node]]++
+		largestCount = max(largestCount, counts[g[slow.Node]])
+	}
+	return len(slowNodes)-largestCount < getMaxSlowCount(len(g))
+}
+
 // getSeverity returns the excess of node over the median, as a multiple of an outlier's. It is zero without a measurement.
 func (s signal) getSeverity(node topology.NodeID) float64 {
 	latency, found := s.latencies[node]
@@ -63,12 +95,19 @@ func (s signal) getSeverity(node topology.NodeID) float64 {
 	return float64(latency-median) / max(float64(min(max(excessFactor*median, s.minExcess), s.maxExcess)), minExcessFactor*float64(median))
 }
 
-// isOutlier also requires a gap between node and all but the slowest few nodes.
+// isOutlier also requires a gap between node and all but the slowest few nodes outside its group.
 // Latencies that are spread without such a gap indicate an overloaded cluster.
-func (s signal) isOutlier(node topology.NodeID) bool {
-	nodeCount := len(s.sorted)
-	return nodeCount >= 3 && s.getSeverity(node) >= 1 &&
-		float64(s.latencies[node]) >= gapRatio*float64(s.sorted[nodeCount-1-getMaxSlowCount(nodeCount)])
+func (s signal) isOutlier(node topology.NodeID, groups nodeGroups) bool {
+	if len(s.sorted) < 3 || s.getSeverity(node) < 1 {
+		return false
+	}
+	similarCount := 0
+	for other, latency := range s.latencies {
+		if groups[other] != groups[node] && gapRatio*float64(latency) > float64(s.latencies[node]) {
+			similarCount++
+		}
+	}
+	return similarCount < getMaxSlowCount(len(s.sorted))
 }
 
 func (s signal) isElevated(node topology.NodeID) bool { return s.getSeverity(node) >= 0.5 }
@@ -106,7 +145,7 @@ func (v *view) measureSignals(site topology.Site) []signal {
 	return []signal{
 		newSignal(control.SymptomRoundTrip, 5*time.Millisecond, 12*time.Millisecond, roundTrips),
 		newSignal(control.SymptomRoundTrip, 6*time.Millisecond, 6*time.Millisecond, processorWaits), // A slow network hides it in the round trips.
-		newSignal(control.SymptomSync, 20*time.Millisecond, 100*time.Millisecond, syncs),            // A quorum commits without the slowest disk.
+		newSignal(control.SymptomSync, 5*time.Millisecond, 12*time.Millisecond, syncs),
 	}
 }
 
@@ -156,12 +195,12 @@ type latencyHistory struct {
 	capacity            capacityEstimate
 }
 
-func (h *latencyHistory) addRound(node topology.NodeID, signals []signal, traffic, ordinaryTraffic float64, isSlow bool) {
+func (h *latencyHistory) addRound(node topology.NodeID, signals []signal, groups nodeGroups, traffic, ordinaryTraffic float64, isSlow bool) {
 	isElevated := slices.ContainsFunc(signals, func(s signal) bool { return s.isElevated(node) })
 	h.capacity.addRound(traffic, isElevated)
 	// The load of a busy node would stay with its replicas, or overload the next leader.
 	isBusy := traffic > busyRatio*max(ordinaryTraffic, h.capacity.provenTraffic)
-	if index := slices.IndexFunc(signals, func(s signal) bool { return s.isOutlier(node) }); index >= 0 && !isBusy {
+	if index := slices.IndexFunc(signals, func(s signal) bool { return s.isOutlier(node, groups) }); index >= 0 && !isBusy {
 		h.outlierScore, h.symptom = min(h.outlierScore+1, detectionRoundCount), signals[index].symptom
 	} else {
 		h.outlierScore = max(h.outlierScore-2, 0)
@@ -189,19 +228,21 @@ func (h *latencyHistory) getRecoveryRoundCount() int {
 // evaluateRound adds the current reports to the histories, and returns the nodes of site that are slow now.
 func (d slowNodeDetector) evaluateRound(v *view, site topology.Site) []control.SlowNode {
 	health, nodes, signals := v.configuration.Clusters[site].Health, v.configuration.ListNodeIDs(site), v.measureSignals(site)
-	ordinaryTraffic := v.getOrdinaryTraffic(nodes)
+	ordinaryTraffic, groups := v.getOrdinaryTraffic(nodes), v.groupNodes(site)
 	for _, node := range nodes {
 		if d[node] == nil {
 			d[node] = new(latencyHistory)
 		}
-		d[node].addRound(node, signals, v.getTraffic(node), ordinaryTraffic, health.GetSymptom(node) != "")
+		d[node].addRound(node, signals, groups, v.getTraffic(node), ordinaryTraffic, health.GetSymptom(node) != "")
 	}
 	slowNodes := slices.DeleteFunc(slices.Clone(health.SlowNodes), func(slow control.SlowNode) bool {
 		return !slices.Contains(nodes, slow.Node) || d[slow.Node].normalRounds >= d[slow.Node].getRecoveryRoundCount()
 	})
 	for _, node := range nodes {
-		if history := d[node]; !history.isSlow && history.outlierScore == detectionRoundCount && len(slowNodes) < getMaxSlowCount(len(nodes)) {
-			slowNodes = append(slowNodes, control.SlowNode{Node: node, Symptom: history.symptom})
+		if history := d[node]; !history.isSlow && history.outlierScore == detectionRoundCount {
+			if extended := append(slowNodes, control.SlowNode{Node: node, Symptom: history.symptom}); groups.admitsSlowNodes(extended) {
+				slowNodes = extended
+			}
 		}
 	}
 	return slowNodes

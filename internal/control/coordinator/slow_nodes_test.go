@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -23,6 +24,7 @@ type latencyRing struct {
 	factors        []float64
 	delays         []time.Duration // Added to the round trips of each node.
 	processorWaits map[int]time.Duration
+	syncs          map[int]time.Duration
 	loads          []float64 // Scales the traffic of each node, which is otherwise 40 MB a second.
 }
 
@@ -50,7 +52,7 @@ func (r *latencyRing) drawReports() {
 				roundTrips[getRingNode(follower)] += (time.Duration(milliseconds*float64(time.Millisecond)) + r.delays[leader] + r.delays[follower]) / 10
 			}
 		}
-		latencies := multiraft.Latencies{RoundTrips: roundTrips, ProcessorWait: r.processorWaits[leader], TrafficBytes: uint64(40e6 * r.loads[leader])}
+		latencies := multiraft.Latencies{RoundTrips: roundTrips, ProcessorWait: r.processorWaits[leader], Sync: r.syncs[leader], TrafficBytes: uint64(40e6 * r.loads[leader])}
 		r.view.reports[getRingNode(leader)] = controlrpc.ReceivedReport{NodeReport: controlrpc.NodeReport{Latencies: latencies}}
 	}
 }
@@ -161,6 +163,29 @@ func TestSlowNodesStayAMinority(t *testing.T) {
 	if len(ring.health.SlowNodes) != 3 {
 		t.Fatalf("%v are slow, expected 3 of 20 nodes", ring.health.SlowNodes)
 	}
+}
+
+func TestWholeFailureDomainIsSlowUnlessItIsTooLarge(t *testing.T) {
+	for _, test := range []struct{ nodeCount, domainCount, expectedCount int }{{15, 5, 3}, {40, 5, 8}, {9, 3, 3}, {15, 2, 0}} {
+		ring := newLatencyRing(test.nodeCount)
+		for index := range test.nodeCount {
+			ring.view.configuration.Nodes[index].FailureDomain = strconv.Itoa(index % test.domainCount)
+			if index%test.domainCount == 1 {
+				ring.delays[index] = 30 * time.Millisecond
+			}
+		}
+		ring.runUntilChange(4 * time.Second)
+		isHealthy := func(node topology.NodeID) bool { return ring.delays[node.GetIndex()] == 0 }
+		if found := ring.health.ListSlowNodeIDs(); len(found) != test.expectedCount || slices.ContainsFunc(found, isHealthy) {
+			t.Errorf("%+v: %v are slow after 4 s", test, found)
+		}
+	}
+}
+
+func TestNodeWithSyncsOf15MillisecondsIsSlow(t *testing.T) {
+	ring := newLatencyRing(5)
+	ring.syncs = map[int]time.Duration{0: time.Millisecond, 1: 15 * time.Millisecond, 2: 2 * time.Millisecond, 3: 2 * time.Millisecond, 4: 6 * time.Millisecond}
+	ring.requireDetection(t, "a slow disk")
 }
 
 func TestRecoveryTakesLongerAfterEachRecurrence(t *testing.T) {

@@ -197,7 +197,9 @@ func (l *loop) startSync() {
 	l.host.options.Log.Sync(func() {
 		l.completedSyncs.Add(1)
 		l.inbox.wake()
-		l.stages.Observe(stage.Sync, l.host.getUptime()-start)
+		duration := l.host.getUptime() - start
+		l.stages.Observe(stage.Sync, duration)
+		l.host.options.Scheduler.ObserveSyncLatency(duration)
 	})
 }
 

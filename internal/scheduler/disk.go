@@ -18,9 +18,11 @@ func (s *Scheduler) NewDisk() *Resource {
 	p := &diskPacer{scheduler: s}
 	p.hasCapacity = func() bool { return true }
 	p.begin = func(*operation) time.Duration {
-		s.governor.addElasticCost(p.duration.value)
+		s.writeGovernor.addElasticCost(p.duration.value)
+		s.syncGovernor.addElasticCost(p.duration.value)
+		slowdown := max(s.writeGovernor.getSlowdown(), s.syncGovernor.getSlowdown())
 		// From a slowdown of 3, the disk is idle between two operations.
-		return min(time.Duration(float64(p.duration.value)*(s.governor.getSlowdown()-1)/2), maxElasticPause)
+		return min(time.Duration(float64(p.duration.value)*(slowdown-1)/2), maxElasticPause)
 	}
 	r := s.NewResource()
 	r.pacer = p

@@ -24,7 +24,7 @@ const (
 	maxBaselineCost = 2 * SliceDuration
 )
 
-// governor derives the speed of a node's elastic work from the latency that its users' writes have in excess of their baseline.
+// governor derives the speed of a node's elastic work from the excess of a latency over its baseline.
 // The speed is a function of that excess and not its integral, so the nodes of a cluster cannot drift apart.
 type governor struct {
 	slowdown atomic.Uint64 // The bits of a float64.
@@ -32,7 +32,7 @@ type governor struct {
 	mutex sync.Mutex
 	// These describe the current interval. The mean of squares weights the tail of the latency.
 	squareSum   float64
-	writeCount  int
+	sampleCount int
 	elasticCost time.Duration
 
 	baseline      medianEstimate
@@ -49,16 +49,24 @@ func (g *governor) addElasticCost(cost time.Duration) {
 	g.elasticCost += cost
 }
 
-// ObserveWriteLatency reports the time that writeCount writes of users have spent at their shard's leader.
-func (s *Scheduler) ObserveWriteLatency(latency time.Duration, writeCount int) {
-	g := &s.governor
+func (g *governor) observeLatency(latency time.Duration, sampleCount int) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.squareSum += float64(writeCount) * latency.Seconds() * latency.Seconds()
-	g.writeCount += writeCount
+	g.squareSum += float64(sampleCount) * latency.Seconds() * latency.Seconds()
+	g.sampleCount += sampleCount
 }
 
-// NodeState is what EndInterval needs besides the latency of writes.
+// ObserveWriteLatency reports the time that writeCount writes of users have spent at their shard's leader.
+func (s *Scheduler) ObserveWriteLatency(latency time.Duration, writeCount int) {
+	s.writeGovernor.observeLatency(latency, writeCount)
+}
+
+// ObserveSyncLatency reports the duration of a sync of the node's log. It delays the writes of the shards that the node follows too.
+func (s *Scheduler) ObserveSyncLatency(latency time.Duration) {
+	s.syncGovernor.observeLatency(latency, 1)
+}
+
+// NodeState is what EndInterval needs besides the latencies.
 type NodeState struct {
 	// ProcessorWait is how late the caller's timer ran. It stands for the delay of reads while nobody writes.
 	ProcessorWait time.Duration
@@ -68,12 +76,16 @@ type NodeState struct {
 
 // EndInterval adjusts the speed of elastic work. The node calls it ten times a second.
 func (s *Scheduler) EndInterval(state NodeState) {
-	g := &s.governor
+	s.writeGovernor.endInterval(state)
+	s.syncGovernor.endInterval(NodeState{})
+}
+
+func (g *governor) endInterval(state NodeState) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	excess := state.ProcessorWait
-	if g.writeCount > 0 {
-		latency := time.Duration(math.Sqrt(g.squareSum/float64(g.writeCount)) * float64(time.Second))
+	if g.sampleCount > 0 {
+		latency := time.Duration(math.Sqrt(g.squareSum/float64(g.sampleCount)) * float64(time.Second))
 		g.updateBaselineLocked(latency)
 		excess = max(latency-g.baseline.value, 0)
 	}
@@ -87,7 +99,7 @@ func (s *Scheduler) EndInterval(state NodeState) {
 		g.halvingCount += (target - g.halvingCount) / fallIntervalCount
 	}
 	g.slowdown.Store(math.Float64bits(math.Exp2(g.halvingCount)))
-	g.squareSum, g.writeCount, g.elasticCost = 0, 0, 0
+	g.squareSum, g.sampleCount, g.elasticCost = 0, 0, 0
 }
 
 // updateBaselineLocked keeps the delay that elastic work causes out of the baseline.

@@ -14,12 +14,12 @@ const testInterval, testBaseline = 100 * time.Millisecond, 4 * time.Millisecond
 func runIntervals(s *Scheduler, duration time.Duration, hasElasticWork bool, getLatency func(slowdown float64) time.Duration) float64 {
 	for range duration / testInterval {
 		if hasElasticWork {
-			s.governor.addElasticCost(testInterval / maxSlowdown)
+			s.writeGovernor.addElasticCost(testInterval / maxSlowdown)
 		}
-		s.ObserveWriteLatency(getLatency(s.governor.getSlowdown()), 100)
+		s.ObserveWriteLatency(getLatency(s.writeGovernor.getSlowdown()), 100)
 		s.EndInterval(NodeState{})
 	}
-	return s.governor.getSlowdown()
+	return s.writeGovernor.getSlowdown()
 }
 
 func fixLatency(latency time.Duration) func(float64) time.Duration {
@@ -66,11 +66,11 @@ func TestDelayFromAnotherCauseDoesNotSuppressElasticWorkForever(t *testing.T) {
 func TestElasticWorkSlowsForLateFlushAndForProcessorWait(t *testing.T) {
 	s := New()
 	s.EndInterval(NodeState{IsFlushBehind: true})
-	expectSlowdown(t, "behind a flush", s.governor.getSlowdown(), maxSlowdown, maxSlowdown)
+	expectSlowdown(t, "behind a flush", s.writeGovernor.getSlowdown(), maxSlowdown, maxSlowdown)
 	for range 50 {
 		s.EndInterval(NodeState{ProcessorWait: 2 * minHalvingDelay})
 	}
-	expectSlowdown(t, "without writes", s.governor.getSlowdown(), 3.9, 4.1)
+	expectSlowdown(t, "without writes", s.writeGovernor.getSlowdown(), 3.9, 4.1)
 }
 
 func TestDiskIdlesBetweenElasticOperationsWhileUsersAreDelayed(t *testing.T) {

@@ -28,7 +28,9 @@ const drainIdleTimeout = 3 * time.Second
 
 // Scheduler holds the resources of one node. It is safe for concurrent use.
 type Scheduler struct {
-	governor   governor
+	// writeGovernor slows all elastic work, and syncGovernor that of the disks.
+	writeGovernor, syncGovernor governor
+
 	network    *network
 	processors *processors
 
@@ -43,7 +45,7 @@ type Scheduler struct {
 // New returns the scheduler of an idle node.
 func New() *Scheduler {
 	s := &Scheduler{startTime: time.Now(), peers: map[topology.NodeID]*Resource{}}
-	s.network, s.processors = newNetwork(s), newProcessors(&s.governor)
+	s.network, s.processors = newNetwork(s), newProcessors(&s.writeGovernor)
 	return s
 }
 

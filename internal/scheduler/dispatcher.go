@@ -29,8 +29,11 @@ type classPolicy interface {
 
 type operation struct {
 	byteCount int64
-	isCommand bool // For the processors: it runs later, outside a slice.
 	started   chan struct{}
+
+	// For a timeShare. A deferred operation runs later, so it is charged cost at its start.
+	isDeferred bool
+	cost       time.Duration
 
 	// For a Transfer. begin reduces byteCount to the first of pieceCount pieces.
 	isDivisible, isContinuation bool

@@ -15,37 +15,10 @@ const (
 	commandCostSampleCount = 8
 )
 
-// processors spaces the slices of elastic work, so that they take the share of the node's processors that the governor allows.
-// The Go runtime has no priorities, so this is what leaves a processor free when a user's request arrives.
-// A slice is charged its wall time, so it costs more while something else takes the processors.
-type processors struct {
-	dispatcher
-	governor     *governor
-	runningCount int
-	commandCost  time.Duration
-}
-
-func newProcessors(g *governor) *processors {
-	p := &processors{governor: g}
-	p.hasCapacity = func() bool { return float64(p.runningCount) < p.getElasticCount() }
-	p.begin = func(started *operation) time.Duration {
-		if started.isCommand {
-			return p.chargeCost(p.commandCost)
-		}
-		p.runningCount++
-		return 0
-	}
-	return p
-}
-
-func (p *processors) getElasticCount() float64 {
-	return maxElasticShare * float64(runtime.GOMAXPROCS(0)) / p.governor.getSlowdown()
-}
-
-// chargeCost returns the time in which the elastic share of the processors does work of the given cost.
-func (p *processors) chargeCost(cost time.Duration) time.Duration {
-	p.governor.addElasticCost(cost)
-	return min(time.Duration(float64(cost)/p.getElasticCount()), maxElasticPause)
+// getElasticProcessorCount returns the processors that elastic work may take. The Go runtime has no priorities, so this is
+// what leaves a processor free when a user's request arrives. A slice costs more while something else takes the processors.
+func (s *Scheduler) getElasticProcessorCount() float64 {
+	return maxElasticShare * float64(runtime.GOMAXPROCS(0)) / s.writeGovernor.getSlowdown()
 }
 
 // RunSlice runs work, which should compute for about SliceDuration, at the priority of the class of ctx.
@@ -62,19 +35,11 @@ func (s *Scheduler) RunSlice(ctx context.Context, work func() error) error {
 		if err := s.processors.waitForStart(ctx, &operation{}); err != nil {
 			return err
 		}
-		defer s.processors.endSlice(time.Now())
+		start := time.Now()
+		defer func() { s.processors.endOperation(min(time.Since(start), maxSliceCost)) }()
 	}
 	defer runtime.Gosched()
 	return work()
-}
-
-func (p *processors) endSlice(start time.Time) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.runningCount--
-	cost := min(time.Since(start), maxSliceCost)
-	p.postponeLocked(p.chargeCost(cost), cost)
-	p.dispatchLocked()
 }
 
 // MustYield reports whether the work of ctx is elastic while the node has users.
@@ -86,14 +51,12 @@ func (s *Scheduler) AdmitCommand(ctx context.Context) error {
 	if !s.mustYield(GetClass(ctx)) {
 		return nil
 	}
-	return s.processors.waitForStart(ctx, &operation{isCommand: true})
+	return s.processors.waitForStart(ctx, &operation{isDeferred: true, cost: time.Duration(s.commandCost.Load())})
 }
 
 // ObserveCommandCost reports the time that applying a command of class takes on all replicas together.
 func (s *Scheduler) ObserveCommandCost(class Class, cost time.Duration) {
-	if p := s.processors; s.mustYield(class) {
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		p.commandCost += (min(cost, maxSliceCost) - p.commandCost) / commandCostSampleCount
+	if s.mustYield(class) {
+		s.commandCost.Add((int64(min(cost, maxSliceCost)) - s.commandCost.Load()) / commandCostSampleCount)
 	}
 }

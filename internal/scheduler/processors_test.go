@@ -37,7 +37,7 @@ func TestSlicesAndCommandsShareTheElasticProcessors(t *testing.T) {
 			batches.Wait()
 			expected := sliceCost
 			if test.isPaced {
-				expected = time.Duration(float64(batchCount*(sliceCost+commandCost)) / s.processors.getElasticCount())
+				expected = time.Duration(float64(batchCount*(sliceCost+commandCost)) / s.getElasticProcessorCount())
 			}
 			if elapsed := time.Since(start); (elapsed - expected).Abs() > expected/10 {
 				t.Errorf("%s: the batches took %v, expected %v", name, elapsed, expected)

@@ -26,8 +26,10 @@ const (
 // behind each other as they take alone. It is safe for concurrent use.
 type Resource struct {
 	dispatcher
-	network *network   // Set for a peer in the node's own cluster.
-	pacer   *diskPacer // Set for a disk.
+	network *network // Set for a peer in the node's own cluster.
+	// These are set for a disk. Its smallest window still keeps it busy, and a log that shares it would wait in every sync.
+	scheduler    *Scheduler
+	elasticShare *timeShare
 
 	window        float64
 	inFlight      []*operation // Oldest first.
@@ -44,7 +46,7 @@ type Credit struct {
 	operation *operation
 	start     time.Time
 	isPaced   bool // By the node's network.
-	isElastic bool // It has waited for the pacer of a disk.
+	isElastic bool // It counts toward the elasticShare of a disk.
 }
 
 // NewResource returns an idle resource.
@@ -52,6 +54,19 @@ func (s *Scheduler) NewResource() *Resource {
 	r := &Resource{window: minWindow}
 	r.hasCapacity, r.begin = r.hasCreditLocked, r.beginOperationLocked
 	return r
+}
+
+// NewDisk returns the resource of an idle disk.
+func (s *Scheduler) NewDisk() *Resource {
+	r := s.NewResource()
+	r.scheduler, r.elasticShare = s, new(timeShare)
+	r.elasticShare.initialize(s.getElasticDiskDepth, &s.writeGovernor, &s.syncGovernor)
+	return r
+}
+
+// getElasticDiskDepth returns the mean number of elastic operations on a disk. It is infinite without a slowdown, and 1 at a slowdown of 3.
+func (s *Scheduler) getElasticDiskDepth() float64 {
+	return 2 / (max(s.writeGovernor.getSlowdown(), s.syncGovernor.getSlowdown()) - 1)
 }
 
 // Acquire waits for the admission of an operation of byteCount bytes, in the class of ctx. A user's
@@ -65,15 +80,20 @@ func (r *Resource) acquireCredit(ctx context.Context, requested operation) (Cred
 		return Credit{}, nil
 	}
 	requested.byteCount = max(requested.byteCount, 1)
-	isElastic, err := r.pacer.waitForTurn(ctx)
-	if err != nil {
-		return Credit{}, err
+	credit := Credit{resource: r, operation: new(requested), isElastic: r.elasticShare != nil && r.scheduler.MustYield(ctx)}
+	if credit.isElastic {
+		if err := r.elasticShare.waitForStart(ctx, &operation{}); err != nil {
+			return Credit{}, err
+		}
 	}
-	credit := Credit{resource: r, operation: new(requested), isElastic: isElastic}
 	if err := r.waitForStart(ctx, credit.operation); err != nil {
+		if credit.isElastic {
+			r.elasticShare.endOperation(0)
+		}
 		return Credit{}, err
 	}
 	if r.network != nil {
+		var err error
 		if credit.isPaced, err = r.network.scheduler.PaceTransfer(ctx, credit.operation.byteCount); err != nil {
 			credit.Cancel()
 			return Credit{}, err
@@ -90,8 +110,8 @@ func (c Credit) Release(err error) {
 		return
 	}
 	roundTrip := time.Since(c.start)
-	if c.isElastic && err == nil {
-		r.pacer.observeDuration(roundTrip)
+	if c.isElastic {
+		r.elasticShare.endOperation(roundTrip)
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -31,8 +31,9 @@ type Scheduler struct {
 	// writeGovernor slows all elastic work, and syncGovernor that of the disks.
 	writeGovernor, syncGovernor governor
 
-	network    *network
-	processors *processors
+	network     *network
+	processors  timeShare
+	commandCost atomic.Int64 // The time that a recent elastic command took to apply.
 
 	startTime  time.Time
 	idleAt     atomic.Int64 // The time since startTime from which the node has no users.
@@ -45,7 +46,8 @@ type Scheduler struct {
 // New returns the scheduler of an idle node.
 func New() *Scheduler {
 	s := &Scheduler{startTime: time.Now(), peers: map[topology.NodeID]*Resource{}}
-	s.network, s.processors = newNetwork(s), newProcessors(&s.writeGovernor)
+	s.network = newNetwork(s)
+	s.processors.initialize(s.getElasticProcessorCount, &s.writeGovernor)
 	return s
 }
 

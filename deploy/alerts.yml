@@ -241,7 +241,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: 'Nodes of cluster {{ $labels.affected_site }} are slow'
-          action: 'Other nodes have taken over their work. Check their processors, network and log disk, or replace them.'
+          action: 'Other nodes take over their work, unless too many are slow. Check their processors, network and log disk, or replace them.'
 
       - alert: EpochstoreShardsUnknown
         expr: max by (affected_site, affected_node) (epochstore_problem{kind="ShardsUnknown"})

@@ -50,7 +50,11 @@ func (d *diagnoser) checkNodes(site topology.Site) {
 		return formatIf(node.IsRefusingReads, "Unable to tell which keys are revoked")
 	})
 	d.addNodeProblem(problem.NodeSlow, site, func(node *NodeStatus) string {
-		return symptomDescriptions[d.status.Clusters[site].GetSymptom(node.ID)]
+		health := d.status.Clusters[site].Health
+		if symptom := control.FindSymptom(health.OtherSlowNodes, node.ID); symptom != "" {
+			return symptomDescriptions[symptom] + ", but keeping its work"
+		}
+		return symptomDescriptions[health.GetSymptom(node.ID)]
 	})
 	d.addNodeProblem(problem.LostBodies, site, func(node *NodeStatus) string { return formatIf(node.LostBodies > 0, "%d lost", node.LostBodies) })
 	d.addNodeProblem(problem.PackDiskLost, site, func(node *NodeStatus) string {

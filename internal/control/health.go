@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -18,18 +19,28 @@ type Health struct {
 	NodesWithoutSpace []topology.NodeID `json:"nodes_without_space,omitempty"`
 	// SlowNodes lists the nodes that are alive but slow, in the order of their detection.
 	SlowNodes []SlowNode `json:"slow_nodes,omitempty"`
+	// OtherSlowNodes lists the slow nodes that keep their work, because too many are slow.
+	OtherSlowNodes []SlowNode `json:"other_slow_nodes,omitempty"`
 }
 
 // Equal reports whether h and other state the same.
 func (h Health) Equal(other Health) bool {
 	return slices.Equal(h.UnavailableShards, other.UnavailableShards) && h.IsFailoverBlocked == other.IsFailoverBlocked &&
-		slices.Equal(h.NodesWithoutSpace, other.NodesWithoutSpace) && slices.Equal(h.SlowNodes, other.SlowNodes)
+		slices.Equal(h.NodesWithoutSpace, other.NodesWithoutSpace) && slices.Equal(h.SlowNodes, other.SlowNodes) && slices.Equal(h.OtherSlowNodes, other.OtherSlowNodes)
 }
 
 // RecordHealth replaces the Health of a cluster.
 type RecordHealth struct {
 	Cluster topology.Site
 	Health  Health
+}
+
+// GetClusterVersion implements release.VersionedCommand.
+func (r RecordHealth) GetClusterVersion() release.ClusterVersion {
+	if len(r.Health.OtherSlowNodes) > 0 {
+		return release.VersionSettledKeys
+	}
+	return release.MinClusterVersion
 }
 
 func (r RecordHealth) apply(c *Configuration, _ time.Time) error {

@@ -23,9 +23,12 @@ type SlowNode struct {
 }
 
 // GetSymptom returns why node is slow, or the empty Symptom if it is not.
-func (h Health) GetSymptom(node topology.NodeID) Symptom {
-	if index := slices.IndexFunc(h.SlowNodes, func(slow SlowNode) bool { return slow.Node == node }); index >= 0 {
-		return h.SlowNodes[index].Symptom
+func (h Health) GetSymptom(node topology.NodeID) Symptom { return FindSymptom(h.SlowNodes, node) }
+
+// FindSymptom returns the symptom of node in slowNodes, or the empty Symptom.
+func FindSymptom(slowNodes []SlowNode, node topology.NodeID) Symptom {
+	if index := slices.IndexFunc(slowNodes, func(slow SlowNode) bool { return slow.Node == node }); index >= 0 {
+		return slowNodes[index].Symptom
 	}
 	return ""
 }

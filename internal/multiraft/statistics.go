@@ -11,6 +11,8 @@ type Statistics struct {
 	GroupCount      int
 	LeaderCount     int
 	RecoveringCount int
+	// These are the results of Scheduler.GetSlowdowns.
+	ElasticSlowdown, ElasticDiskSlowdown float64
 
 	Rounds             uint64 // Iterations of the Raft loop.
 	FramesSent         uint64
@@ -57,6 +59,7 @@ func (h *Host) GetStatistics() Statistics {
 		SnapshotsInstalled: c.snapshotsInstalled.Load(),
 		Recoveries:         c.recoveries.Load(),
 	}
+	statistics.ElasticSlowdown, statistics.ElasticDiskSlowdown = h.options.Scheduler.GetSlowdowns()
 	for _, group := range *h.groups.Load() {
 		status := group.GetStatus()
 		statistics.GroupCount++

@@ -66,6 +66,12 @@ func (s *Scheduler) ObserveSyncLatency(latency time.Duration) {
 	s.syncGovernor.observeLatency(latency, 1)
 }
 
+// GetSlowdowns returns the factors by which elastic work on the processors and on the disks runs below its full speed.
+func (s *Scheduler) GetSlowdowns() (processors, disks float64) {
+	processors = s.writeGovernor.getSlowdown()
+	return processors, max(processors, s.syncGovernor.getSlowdown())
+}
+
 // NodeState is what EndInterval needs besides the latencies.
 type NodeState struct {
 	// ProcessorWait is how late the caller's timer ran. It stands for the delay of reads while nobody writes.

@@ -66,7 +66,8 @@ func (s *Scheduler) NewDisk() *Resource {
 
 // getElasticDiskDepth returns the mean number of elastic operations on a disk. It is infinite without a slowdown, and 1 at a slowdown of 3.
 func (s *Scheduler) getElasticDiskDepth() float64 {
-	return 2 / (max(s.writeGovernor.getSlowdown(), s.syncGovernor.getSlowdown()) - 1)
+	_, slowdown := s.GetSlowdowns()
+	return 2 / (slowdown - 1)
 }
 
 // Acquire waits for the admission of an operation of byteCount bytes, in the class of ctx. A user's

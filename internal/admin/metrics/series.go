@@ -53,6 +53,8 @@ func collectShards(out output, server *admin.Server) {
 }
 
 func collectRaft(out output, statistics multiraft.Statistics) {
+	out.addGauge("elastic_slowdown", "The factor by which elastic work on the processors yields to users.", statistics.ElasticSlowdown)
+	out.addGauge("elastic_disk_slowdown", "The factor by which elastic work on the disks yields to users.", statistics.ElasticDiskSlowdown)
 	out.addCounter("raft_proposed_commands_total", "Commands proposed on the node.", statistics.ProposedCommands)
 	out.addCounter("raft_proposed_entries_total", "Raft entries proposed; one can carry many commands.", statistics.ProposedEntries)
 	out.addCounter("raft_applied_commands_total", "Commands applied by all replicas on the node.", statistics.AppliedCommands)

@@ -99,7 +99,7 @@ var definitions = []definition{
 	{NodeIsolated, Warning, time.Minute, "Nodes at site {site} cannot reach the control group",
 		"Repair their network. They accept no writes, and refuse reads after a minute."},
 	{NodeSlow, Warning, 5 * time.Minute, "Nodes of cluster {site} are slow",
-		"Other nodes have taken over their work. Check their processors, network and log disk, or replace them."},
+		"Other nodes take over their work, unless too many are slow. Check their processors, network and log disk, or replace them."},
 	{ShardsUnknown, Warning, time.Minute, "Shards of cluster {site} have no reachable leader",
 		"An election ends within seconds. If this lasts, check the network between the nodes."},
 	{ShardsRestoring, Warning, 15 * time.Minute, "Shards of cluster {site} are being restored",

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -54,6 +55,9 @@ func (d *failureDetector) planRound(v *view) control.Command {
 			IsFailoverBlocked: isDue && site == c.GetPrimary(),
 			NodesWithoutSpace: v.listNodesWithoutSpace(site),
 			SlowNodes:         d.slowNodes.evaluateRound(v, site),
+		}
+		if c.ClusterVersion >= release.VersionSettledKeys {
+			health.OtherSlowNodes = d.slowNodes.listOtherSlowNodes(c.ListNodeIDs(site), health.SlowNodes)
 		}
 		if !health.Equal(c.Clusters[site].Health) {
 			return control.RecordHealth{Cluster: site, Health: health}

@@ -29,6 +29,8 @@ const (
 	nodesPerSlowNode = 10
 	// detectionRoundCount is well above the second for which one stall raises a node's latencies.
 	detectionRoundCount = int(2500 * time.Millisecond / planInterval)
+	// reportRoundCount replaces it for a node that keeps its work, and is only reported.
+	reportRoundCount = int(10 * time.Second / planInterval)
 	// A node may be normal only because it has no work. So the time for which it must be
 	// normal doubles whenever it is slow again within maxRecoveryRoundCount.
 	minRecoveryRoundCount = int(15 * time.Second / planInterval)
@@ -193,6 +195,10 @@ type latencyHistory struct {
 	roundsSinceRecovery int
 	isSlow              bool
 	capacity            capacityEstimate
+
+	// severeScore is outlierScore without the gap that an outlier needs. severeSymptom is set from reportRoundCount until zero.
+	severeScore   int
+	severeSymptom control.Symptom
 }
 
 func (h *latencyHistory) addRound(node topology.NodeID, signals []signal, groups nodeGroups, traffic, ordinaryTraffic float64, isSlow bool) {
@@ -205,6 +211,7 @@ func (h *latencyHistory) addRound(node topology.NodeID, signals []signal, groups
 	} else {
 		h.outlierScore = max(h.outlierScore-2, 0)
 	}
+	h.updateSevereScore(node, signals, isBusy)
 	if h.normalRounds++; isElevated {
 		h.normalRounds = max(h.normalRounds-elevatedRoundPenalty, 0)
 	}
@@ -219,6 +226,27 @@ func (h *latencyHistory) addRound(node topology.NodeID, signals []signal, groups
 		h.recoveryRoundCount = 0
 	}
 	h.isSlow = isSlow
+}
+
+func (h *latencyHistory) updateSevereScore(node topology.NodeID, signals []signal, isBusy bool) {
+	index := slices.IndexFunc(signals, func(s signal) bool { return s.getSeverity(node) >= 1 })
+	if index < 0 || isBusy {
+		if h.severeScore = max(h.severeScore-2, 0); h.severeScore == 0 {
+			h.severeSymptom = ""
+		}
+	} else if h.severeScore = min(h.severeScore+1, reportRoundCount); h.severeScore == reportRoundCount {
+		h.severeSymptom = cmp.Or(h.severeSymptom, signals[index].symptom)
+	}
+}
+
+// listOtherSlowNodes follows evaluateRound. It returns those of nodes that are far above the median, but not in slowNodes.
+func (d slowNodeDetector) listOtherSlowNodes(nodes []topology.NodeID, slowNodes []control.SlowNode) (others []control.SlowNode) {
+	for _, node := range nodes {
+		if symptom := d[node].severeSymptom; symptom != "" && control.FindSymptom(slowNodes, node) == "" {
+			others = append(others, control.SlowNode{Node: node, Symptom: symptom})
+		}
+	}
+	return others
 }
 
 func (h *latencyHistory) getRecoveryRoundCount() int {

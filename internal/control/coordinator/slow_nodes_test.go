@@ -163,6 +163,18 @@ func TestSlowNodesStayAMinority(t *testing.T) {
 	if len(ring.health.SlowNodes) != 3 {
 		t.Fatalf("%v are slow, expected 3 of 20 nodes", ring.health.SlowNodes)
 	}
+	listOthers := func() []control.SlowNode {
+		ring.runUntilChange(11 * time.Second)
+		return ring.detector.listOtherSlowNodes(ring.view.configuration.ListNodeIDs(topology.ClusterA), ring.health.SlowNodes)
+	}
+	ring.factors[0] = 100
+	if others := listOthers(); len(others) != 2 {
+		t.Errorf("besides %v, %v are reported, expected the other two impaired nodes", ring.health.SlowNodes, others)
+	}
+	ring.factors = slices.Repeat([]float64{1}, len(ring.factors))
+	if others := listOthers(); len(others) > 0 {
+		t.Errorf("%v are reported after their recovery", others)
+	}
 }
 
 func TestWholeFailureDomainIsSlowUnlessItIsTooLarge(t *testing.T) {

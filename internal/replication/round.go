@@ -52,10 +52,6 @@ type round struct {
 	offeredCount uint64        // By passBodies and passFinal.
 }
 
-func (r *round) isTaken(entry *shard.DirtyEntry) bool {
-	return r.taken.Test(uint(entry.Position - r.from))
-}
-
 func (w *worker) runOfferPipeline(ctx context.Context) {
 	for window := newBatchWindow(); w.waitForPeer(ctx) == nil; {
 		start := time.Now()
@@ -147,6 +143,7 @@ func (w *worker) sendPass(ctx context.Context, r *round, current pass, from uint
 		}
 		if epoch := w.Shard.GetEpoch(); reader == nil || epoch != readEpoch { // What was read ahead may lack the ended epoch's last changes.
 			readEpoch, reader = epoch, w.Shard.NewDirtyReader(from, r.to, isBodyAttached)
+			defer reader.Close()
 			reader.Filter = r.makeFilter(current, func(entry *shard.DirtyEntry) { batch.skipped = append(batch.skipped, entry) })
 		}
 		batch = &offerBatch{pass: current, readEpoch: readEpoch, answered: make(chan struct{})}
@@ -176,10 +173,12 @@ func (w *worker) sendPass(ctx context.Context, r *round, current pass, from uint
 
 // makeFilter returns the filter of a pass. onTaken receives the entries that passFinal skips.
 func (r *round) makeFilter(current pass, onTaken func(*shard.DirtyEntry)) shard.DirtyFilter {
+	taken := r.taken.Clone() // The reader looks ahead while the pass adds to it.
+	isUntaken := func(entry *shard.DirtyEntry) bool { return !taken.Test(uint(entry.Position - r.from)) }
 	if current == passFinal {
-		return shard.DirtyFilter{SelectsEntry: func(entry *shard.DirtyEntry) bool { return !r.isTaken(entry) }, OnSkip: onTaken}
+		return shard.DirtyFilter{SelectsEntry: isUntaken, OnSkip: onTaken}
 	}
-	filter := shard.DirtyFilter{SelectsEntry: func(entry *shard.DirtyEntry) bool { return entry.IsCorrection() && !r.isTaken(entry) }}
+	filter := shard.DirtyFilter{SelectsEntry: func(entry *shard.DirtyEntry) bool { return entry.IsCorrection() && isUntaken(entry) }}
 	if current == passRecords {
 		filter.SelectsRecord = func(entry *shard.DirtyEntry, record *object.Record) bool {
 			return record.Content.Deleted || record.Content.Size == 0 || !isBodyAttached(entry, record)

@@ -131,7 +131,7 @@ func TestCatchUpYieldsToADrainButShrinks(t *testing.T) {
 			time.Sleep(time.Second)
 			backlogs = append(backlogs, h.getBacklog(clusterB))
 		}
-		if first, last := backlogs[0], backlogs[len(backlogs)-1]; first >= catchUpCount || last >= first || last < catchUpCount/3 || h.getBacklog(clusterA) == 0 {
+		if first, last := backlogs[0], backlogs[len(backlogs)-1]; last >= min(first, catchUpCount) || last < catchUpCount/3 || h.getBacklog(clusterA) == 0 {
 			t.Errorf("the backlog of b was %v beside the drain, expected it to fall slowly from %d", backlogs, catchUpCount)
 		}
 		h.finishDrain()

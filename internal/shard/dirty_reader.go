@@ -11,15 +11,15 @@ import (
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 
-//msgp:ignore DirtyReader DirtyFilter DirtyObject readAheadRow
+//msgp:ignore DirtyReader DirtyFilter DirtyObject dirtyLookup readAheadRow
 
 const (
 	// readAheadLength is the number of entries whose records are looked up together. The
 	// more there are, the more of them share a block of the index.
 	readAheadLength = 16 << 10
-	// A reader's first lookup has a random length from minReadAheadLength up. Shards drain at the
-	// same rate, so with equal lengths their lookups would coincide.
-	minReadAheadLength = 2 << 10
+	// A reader's first lookup has a random length of up to twice minReadAheadLength, so that its first offers leave
+	// soon, and the lookups of shards that drain at the same rate do not coincide. Each further one is twice as long.
+	minReadAheadLength = 1 << 10
 	// maxReadAheadValueSize bounds the memory of a reader. Larger records are read again when they are due.
 	maxReadAheadValueSize = 1 << 10
 	// maxReadRecordsSize is the encoded size after which Read takes no further record. One of 10,000 parts has about 570 kB.
@@ -32,7 +32,7 @@ const (
 
 // DirtyFilter selects the objects that a DirtyReader returns. A nil function selects all.
 type DirtyFilter struct {
-	SelectsEntry  func(*DirtyEntry) bool                 // No record is read for the others.
+	SelectsEntry  func(*DirtyEntry) bool                 // No record is read for the others. It may run concurrently with the reader's caller.
 	SelectsRecord func(*DirtyEntry, *object.Record) bool // It is not called for a collected record.
 	OnSkip        func(*DirtyEntry)                      // Read calls it for each entry that it passes without returning it.
 }
@@ -42,14 +42,21 @@ type DirtyFilter struct {
 type DirtyReader struct {
 	Filter DirtyFilter // It must be set before the first Read.
 
-	shard      *Shard
-	needsBody  func(*DirtyEntry, *object.Record) bool
-	from, to   uint64 // The positions that are not yet read ahead.
-	nextLength uint64
+	shard     *Shard
+	needsBody func(*DirtyEntry, *object.Record) bool
+	to        uint64
 
-	// The entries that are read ahead, and the rows of the selected ones.
-	entries []DirtyEntry
-	rows    []readAheadRow
+	dirtyLookup                  // What remains of the current one.
+	next        chan dirtyLookup // Nil unless the next one runs in the background.
+}
+
+// dirtyLookup holds consecutive entries, and the rows of the selected ones.
+type dirtyLookup struct {
+	entries    []DirtyEntry
+	rows       []readAheadRow
+	end        uint64 // The position after entries.
+	nextLength int    // The number of rows that the next lookup selects.
+	err        error
 }
 
 type readAheadRow struct {
@@ -76,19 +83,25 @@ type DirtyObject struct {
 
 // NewDirtyReader returns a reader of the entries in [from, to). needsBody selects the inline bodies to load.
 func (s *Shard) NewDirtyReader(from, to uint64, needsBody func(*DirtyEntry, *object.Record) bool) *DirtyReader {
-	return &DirtyReader{shard: s, needsBody: needsBody, from: from, to: to, nextLength: minReadAheadLength + rand.Uint64N(readAheadLength-minReadAheadLength)}
+	return &DirtyReader{shard: s, needsBody: needsBody, to: to, dirtyLookup: dirtyLookup{end: from, nextLength: minReadAheadLength + rand.IntN(minReadAheadLength)}}
+}
+
+// Close waits for the lookup in the background, if there is one. Only LoadBodies may follow it.
+func (r *DirtyReader) Close() {
+	if r.next != nil {
+		<-r.next
+		r.next = nil
+	}
 }
 
 // GetPosition returns the position of the first entry that Read has neither returned nor skipped.
-func (r *DirtyReader) GetPosition() uint64 { return r.from - uint64(len(r.entries)) }
+func (r *DirtyReader) GetPosition() uint64 { return r.end - uint64(len(r.entries)) }
 
 // Read returns up to maxCount further objects without their bodies, and stops once those reach maxBodyBytes or the
 // records reach maxReadRecordsSize. It advances until the range has ended, but with a filter it may return no object.
 func (r *DirtyReader) Read(maxCount, maxBodyBytes int) ([]DirtyObject, error) {
-	if len(r.entries) == 0 {
-		if err := r.readAhead(); err != nil {
-			return nil, err
-		}
+	if err := r.readAhead(); err != nil {
+		return nil, err
 	}
 	maxCount = min(maxCount, len(r.rows))
 	objects, records := make([]DirtyObject, 0, maxCount), make([]storedRecord, maxCount)
@@ -158,10 +171,28 @@ func (r *DirtyReader) LoadBodies(ctx context.Context, objects []DirtyObject) {
 	}
 }
 
+// readAhead replaces a lookup that is used up, and starts the next one early enough that Read need not wait for it.
 func (r *DirtyReader) readAhead() error {
-	entries, selected, err := r.listEntries()
+	switch {
+	case len(r.entries) > 0 || r.err != nil:
+	case r.next != nil:
+		r.dirtyLookup, r.next = <-r.next, nil
+	default:
+		r.dirtyLookup = r.lookUpEntries(r.end, r.nextLength)
+	}
+	if r.err == nil && r.next == nil && r.end < r.to && len(r.rows) <= readAheadLength/2 {
+		next, from, length := make(chan dirtyLookup, 1), r.end, r.nextLength
+		go func() { next <- r.lookUpEntries(from, length) }()
+		r.next = next
+	}
+	return r.err
+}
+
+// lookUpEntries reads the entries from position from on, until it has selected about length of them.
+func (r *DirtyReader) lookUpEntries(from uint64, length int) dirtyLookup {
+	entries, selected, err := r.listEntries(from, length)
 	if err != nil {
-		return err
+		return dirtyLookup{err: err}
 	}
 	rows, rowKeys, current := make([]readAheadRow, len(selected)), make([][]byte, len(selected)), r.shard.getView()
 	for index := range rows {
@@ -169,7 +200,7 @@ func (r *DirtyReader) readAhead() error {
 		rowKeys[index] = makeRecordKey(entry.Key)
 		rows[index].entry, rows[index].rowKey = entry, rowKeys[index]
 		if rows[index].covering, err = current.findCoveringVersion(entry.Key); err != nil {
-			return err
+			return dirtyLookup{err: err}
 		}
 	}
 	err = r.shard.table.Load().GetMany(rowKeys, func(index int, row rowstore.Row) {
@@ -180,17 +211,14 @@ func (r *DirtyReader) readAhead() error {
 	if err == nil {
 		err = r.markUnits(rows)
 	}
-	if err == nil {
-		r.from, r.entries, r.rows, r.nextLength = r.from+uint64(len(entries)), entries, rows, readAheadLength
-	}
-	return err
+	return dirtyLookup{entries: entries, rows: rows, end: from + uint64(len(entries)), nextLength: min(2*length, readAheadLength), err: err}
 }
 
-// listEntries returns the entries of the next lookup, and the indexes of those that the filter selects.
-func (r *DirtyReader) listEntries() (entries []DirtyEntry, selected []int, _ error) {
-	entries = make([]DirtyEntry, 0, min(r.to-r.from, r.nextLength+listStepLength))
-	for from, end := r.from, min(r.to, r.from+maxListedLength); from < end && uint64(len(selected)) < r.nextLength; from += listStepLength {
-		if from > r.from {
+// listEntries returns the entries of a lookup, and the indexes of those that the filter selects.
+func (r *DirtyReader) listEntries(start uint64, length int) (entries []DirtyEntry, selected []int, _ error) {
+	entries = make([]DirtyEntry, 0, min(r.to-start, uint64(length+listStepLength)))
+	for from, end := start, min(r.to, start+maxListedLength); from < end && len(selected) < length; from += listStepLength {
+		if from > start {
 			runtime.Gosched()
 		}
 		listed, err := r.shard.ListDirty(from, min(from+listStepLength, end))

@@ -50,6 +50,7 @@ func TestDirtyReaderMatchesModel(t *testing.T) {
 	}
 
 	reader := replica.NewDirtyReader(uint64(head), uint64(len(entries)+1), func(entry *DirtyEntry, _ *object.Record) bool { return entry.Position%4 > 0 })
+	defer reader.Close()
 	for position := head; position <= len(entries); {
 		objects, err := reader.Read(100, 300)
 		if err != nil || len(objects) == 0 {

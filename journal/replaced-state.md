@@ -44,4 +44,6 @@ If it equals the current ACL, the copy does not write the register. Its cost is 
 **Erasure.** The hashes stay until the content is replaced or deleted, since removing them would rewrite every drained row again. Those of content have 16 bits, so they cannot identify an erased body.
 A collision gives a needless 412 to one in 65,536 of the copies that change such a header within the window.
 
+**The other cluster.** A client can also write back on the old primary, after a second failover. [edits7-02](bug-edits7-02.md) runs the same check there, against what its own unshipped writes replaced.
+
 **Upgrade.** No merge can store the hashes before every node knows them. Until then the gateway builds the same input from its request's own pull, and calls the same check. `ObjectReply.Unpulled` stays for that.

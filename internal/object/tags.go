@@ -41,11 +41,12 @@ const (
 // MarshalMsg implements msgp.Marshaler.
 func (t *Tags) MarshalMsg(data []byte) (_ []byte, err error) {
 	length := uint32(plainTagsLength)
-	if len(t.ChangedNames) > 0 {
+	switch {
+	case len(t.ChangedNames) > 0:
 		length = changedTagsLength
-	} else if len(t.Alternatives) > 0 {
+	case len(t.Alternatives) > 0:
 		length = alternativeTagsLength
-	} else if t.BaseVersion != (Version{}) {
+	case t.BaseVersion != Version{}:
 		length = extendedTagsLength
 	}
 	if data, err = t.Version.MarshalMsg(msgp.AppendArrayHeader(data, length)); err == nil {

@@ -29,18 +29,25 @@ After a failover, an available bucket answers from the state that the new primar
 bucket answers 503 until the old primary's changes to the key have drained, and on the standby.
 Unconditional uploads and deletes succeed in both modes.
 
+With the durability both-clusters, a write also waits for the standby, for at most 10 seconds.
+Its x-amz-replication-status says whether the standby has it.
+
 A change feed records every change to the bucket for seven days; "epochstore changes" prints it.
 Disabling it deletes its events, and invalidates its cursors.`,
 		Example: "  epochstore bucket set backups --consistency strict\n  epochstore bucket set photos --feed on",
 		Args:    cobra.ExactArgs(1),
 	}
 	consistency := command.Flags().String("consistency", "", "`mode` of the bucket while an epoch is undrained: strict or available")
+	durability := command.Flags().String("durability", "", "`clusters` that a write waits for by default: one-cluster or both-clusters")
 	feed := command.Flags().String("feed", "", "`state` of the change feed: on or off")
 	asJSON := command.Flags().Bool("json", false, "print JSON")
 	return setOperatorRunner(command, func(command *cobra.Command, client *operator.Operator, file *config.File, arguments []string) error {
 		var change operator.BucketChange
 		if command.Flags().Changed("consistency") {
 			change.Consistency = new(control.Consistency(*consistency))
+		}
+		if command.Flags().Changed("durability") {
+			change.Durability = new(control.Durability(*durability))
 		}
 		if command.Flags().Changed("feed") {
 			if *feed != "on" && *feed != "off" {
@@ -49,7 +56,7 @@ Disabling it deletes its events, and invalidates its cursors.`,
 			change.HasFeed = new(*feed == "on")
 		}
 		if change == (operator.BucketChange{}) {
-			return errors.New("no setting is given; pass --consistency or --feed")
+			return errors.New("no setting is given; pass --consistency, --durability or --feed")
 		}
 		bucket, err := client.ChangeBucket(command.Context(), arguments[0], change)
 		if err == nil && *feed == "on" {
@@ -78,13 +85,13 @@ func newBucketListCommand() *cobra.Command {
 
 func formatBuckets(buckets []operator.BucketDescription) string {
 	var text strings.Builder
-	text.WriteString("BUCKET\tOWNER\tCREATED\tCONSISTENCY\tFEED\n")
+	text.WriteString("BUCKET\tOWNER\tCREATED\tCONSISTENCY\tDURABILITY\tFEED\n")
 	for _, bucket := range buckets {
 		feed := "off"
 		if bucket.HasFeed {
 			feed = "on"
 		}
-		fmt.Fprintf(&text, "%s\t%s\t%s\t%s\t%s\n", bucket.Name, bucket.Owner, bucket.CreatedAt.Format(time.DateOnly), bucket.Consistency, feed)
+		fmt.Fprintf(&text, "%s\t%s\t%s\t%s\t%s\t%s\n", bucket.Name, bucket.Owner, bucket.CreatedAt.Format(time.DateOnly), bucket.Consistency, bucket.Durability, feed)
 	}
 	return text.String()
 }

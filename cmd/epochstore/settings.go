@@ -24,6 +24,7 @@ func newSettingsCommand() *cobra.Command {
 	retention := command.Flags().Duration("retention", 0, "how long superseded changes and the list of drained keys are kept")
 	erasureDeadline := command.Flags().Duration("erasure-deadline", 0, "time after which no disk holds anything of a deleted or overwritten object")
 	defaultConsistency := command.Flags().String("default-consistency", "", "`mode` of the buckets that are created from now on: strict or available")
+	staleCacheLifetime := command.Flags().Duration("stale-cache-lifetime", 0, "how long a shared cache may keep an answer that a drain can change")
 	return setOperatorRunner(command, func(command *cobra.Command, client *operator.Operator, _ *config.File, _ []string) error {
 		var change control.ChangeSettings
 		if command.Flags().Changed("automatic-failover") {
@@ -47,6 +48,9 @@ func newSettingsCommand() *cobra.Command {
 		if command.Flags().Changed("default-consistency") {
 			change.DefaultConsistency = new(control.Consistency(*defaultConsistency))
 		}
+		if command.Flags().Changed("stale-cache-lifetime") {
+			change.StaleCacheLifetime = staleCacheLifetime
+		}
 		if change != (control.ChangeSettings{}) {
 			if _, err := client.Submit(command.Context(), change); err != nil {
 				return err
@@ -57,8 +61,8 @@ func newSettingsCommand() *cobra.Command {
 			return err
 		}
 		return printReport(command.OutOrStdout(), configuration.Settings, false, func(s control.Settings) string {
-			return fmt.Sprintf("automatic-failover\t%t\nrepair-delay\t%v\nmin-drain-rate\t%d\nmax-failover-lag\t%v\nretention\t%v\nerasure-deadline\t%v\ndefault-consistency\t%s\n",
-				s.AutomaticFailover, s.RepairDelay, s.MinDrainRate, s.GetMaxFailoverLag(), s.GetRetention(), s.GetErasureDeadline(), s.GetDefaultConsistency())
+			return fmt.Sprintf("automatic-failover\t%t\nrepair-delay\t%v\nmin-drain-rate\t%d\nmax-failover-lag\t%v\nretention\t%v\nerasure-deadline\t%v\ndefault-consistency\t%s\nstale-cache-lifetime\t%v\n",
+				s.AutomaticFailover, s.RepairDelay, s.MinDrainRate, s.GetMaxFailoverLag(), s.GetRetention(), s.GetErasureDeadline(), s.GetDefaultConsistency(), s.GetStaleCacheLifetime())
 		})
 	})
 }

@@ -90,11 +90,11 @@ func (b *Bucket) HasSamePermissions(other *Bucket) bool {
 		b.Ownership == other.Ownership && b.IsStrict == other.IsStrict
 }
 
-// ChangesPermissions reports whether s replaces a setting that HasSamePermissions compares.
+// ChangesPermissions reports whether s replaces a setting that HasSamePermissions compares, or another that every later write must obey.
 func (s *Submission) ChangesPermissions() bool {
 	return slices.Contains([]reflect.Type{
 		reflect.TypeFor[SetBucketGrants](), reflect.TypeFor[SetBucketPolicy](), reflect.TypeFor[SetPublicAccessBlock](), reflect.TypeFor[SetObjectOwnership](),
-		reflect.TypeFor[SetBucketConsistency](),
+		reflect.TypeFor[SetBucketConsistency](), reflect.TypeFor[SetBucketDurability](),
 	}, commandTypes[s.Name])
 }
 

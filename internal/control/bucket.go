@@ -26,6 +26,7 @@ type Bucket struct {
 	Ownership         ObjectOwnership   `json:"ownership,omitempty"`
 	Lifecycle         lifecycle.Rules   `json:"lifecycle,omitempty"`
 	LifecycleRevision uint64            `json:"lifecycle_revision,omitempty"` // The CatalogRevision that set Lifecycle.
+	Durability        Durability        `json:"durability,omitempty"`         // Read it with GetDurability.
 	FeedID            uint64            `json:"feed_id,omitempty"`            // The CatalogRevision that enabled the change feed; zero without one.
 	IsStrict          bool              `json:"is_strict,omitempty"`          // See ConsistencyStrict.
 

@@ -41,10 +41,10 @@ var mergeClasses = map[reflect.Type]fieldClasses{
 		kept:     []string{"BodyWriteOffs", "Reconciling"},
 		reset:    []string{"Health"},
 	},
-	reflect.TypeFor[Settings]():    {merged: []string{"AutomaticFailover", "RepairDelay", "MinDrainRate", "MaxFailoverLag", "Retention", "ErasureDeadline", "DefaultConsistency"}},
+	reflect.TypeFor[Settings]():    {merged: []string{"AutomaticFailover", "RepairDelay", "MinDrainRate", "MaxFailoverLag", "Retention", "ErasureDeadline", "DefaultConsistency", "StaleCacheLifetime"}},
 	reflect.TypeFor[EpochRecord](): {combined: []string{"WrittenOffShards"}, kept: []string{"Epoch", "Reason", "State", "ActivatedAt", "DrainedAt", "AbandonedAt", "LatestDate"}},
 	reflect.TypeFor[Bucket](): {
-		merged: []string{"Grants", "CORS", "Versioning", "VersioningRevision", "Policy", "PublicAccessBlock", "Ownership", "Lifecycle", "LifecycleRevision", "IsStrict", "FeedID", "Tags", "HasVaryingTransitionSize", "Revisions"},
+		merged: []string{"Grants", "CORS", "Versioning", "VersioningRevision", "Policy", "PublicAccessBlock", "Ownership", "Lifecycle", "LifecycleRevision", "IsStrict", "FeedID", "Durability", "Tags", "HasVaryingTransitionSize", "Revisions"},
 		kept:   []string{"ID", "Name", "PredecessorDate", "CreationEpoch", "Owner", "CreatedAt"},
 		reset:  []string{"Deleting", "DeletionRevision"},
 	},
@@ -77,7 +77,8 @@ func (s *testState) changeEveryMergedField() {
 	public := require.Value(policy.Parse(`{"Statement": {"Effect": "Allow", "Principal": "*", "Action": "s3:GetObject", "Resource": "arn:aws:s3:::photos/*"}}`, "photos", nil))
 	deleted := s.createBucket("deleted").GetReference()
 	s.applyCommands(RaiseClusterVersion{Revision: s.Revision, Version: release.VersionSettledKeys}, RecordServing{},
-		ChangeSettings{new(false), new(time.Hour), new(5000), new(time.Hour), new(time.Hour), new(time.Hour), new(ConsistencyStrict)},
+		ChangeSettings{new(false), new(time.Hour), new(5000), new(time.Hour), new(time.Hour), new(time.Hour), new(ConsistencyStrict), new(time.Hour)},
+		SetBucketDurability{Bucket: photos, Durability: DurabilityBothClusters},
 		SetBucketConsistency{Bucket: photos, Consistency: ConsistencyStrict}, SetBucketFeed{Bucket: photos, IsEnabled: true},
 		SetBucketGrants{Bucket: photos, Grants: []object.Grant{{Grantee: "ann"}}}, SetBucketCORS{Bucket: photos, Rules: []CORSRule{{ID: "rule"}}},
 		SetBucketVersioning{Bucket: photos, Status: VersioningEnabled}, SetBucketPolicy{Bucket: photos, Policy: public},

@@ -12,6 +12,7 @@ type SettingRevisions struct {
 	Consistency       uint64 `json:"consistency,omitempty"`
 	Feed              uint64 `json:"feed,omitempty"`
 	Tags              uint64 `json:"tags,omitempty"`
+	Durability        uint64 `json:"durability,omitempty"`
 	// Creation is set by ConfirmBucketCreation.
 	Creation uint64 `json:"creation,omitempty"`
 }
@@ -46,6 +47,7 @@ func (b *Bucket) mergeSettings(lost *Bucket) bool {
 	mergeSetting(&b.Ownership, &b.Revisions.Ownership, lost.Ownership, lost.Revisions.Ownership)
 	mergeSetting(&b.IsStrict, &b.Revisions.Consistency, lost.IsStrict, lost.Revisions.Consistency)
 	mergeSetting(&b.FeedID, &b.Revisions.Feed, lost.FeedID, lost.Revisions.Feed)
+	mergeSetting(&b.Durability, &b.Revisions.Durability, lost.Durability, lost.Revisions.Durability)
 	mergeSetting(&b.Tags, &b.Revisions.Tags, lost.Tags, lost.Revisions.Tags)
 	mergeSetting(&b.HasVaryingTransitionSize, new(b.LifecycleRevision), lost.HasVaryingTransitionSize, lost.LifecycleRevision)
 	mergeSetting(&b.Lifecycle, &b.LifecycleRevision, lost.Lifecycle, lost.LifecycleRevision)
@@ -57,7 +59,7 @@ func (b *Bucket) mergeSettings(lost *Bucket) bool {
 // listSettingRevisions returns the revision of the last change to each setting, which is zero if there was none.
 func (b *Bucket) listSettingRevisions() []uint64 {
 	r := &b.Revisions
-	return []uint64{r.Grants, r.CORS, r.Policy, r.PublicAccessBlock, r.Ownership, r.Consistency, r.Feed, r.Creation, b.LifecycleRevision, r.Tags, b.VersioningRevision}
+	return []uint64{r.Grants, r.CORS, r.Policy, r.PublicAccessBlock, r.Ownership, r.Consistency, r.Feed, r.Durability, r.Creation, b.LifecycleRevision, r.Tags, b.VersioningRevision}
 }
 
 func mergeSetting[T any](value *T, revision *uint64, other T, otherRevision uint64) {

@@ -25,6 +25,8 @@ type Settings struct {
 	ErasureDeadline time.Duration `json:"erasure_deadline,omitempty"`
 	// DefaultConsistency is that of new buckets. It is empty until an operator sets it. Read it with GetDefaultConsistency.
 	DefaultConsistency Consistency `json:"default_consistency,omitempty"`
+	// StaleCacheLifetime is zero until an operator sets it. Read it with GetStaleCacheLifetime.
+	StaleCacheLifetime time.Duration `json:"stale_cache_lifetime,omitempty"`
 }
 
 // ChangeSettings sets the fields of Settings that are not nil.
@@ -36,12 +38,13 @@ type ChangeSettings struct {
 	MaxFailoverLag    *time.Duration
 	ErasureDeadline   *time.Duration
 
-	DefaultConsistency *Consistency `json:",omitempty"`
+	DefaultConsistency *Consistency   `json:",omitempty"`
+	StaleCacheLifetime *time.Duration `json:",omitempty"`
 }
 
 // GetClusterVersion implements release.VersionedCommand.
 func (s ChangeSettings) GetClusterVersion() release.ClusterVersion {
-	if s.DefaultConsistency != nil {
+	if s.DefaultConsistency != nil || s.StaleCacheLifetime != nil {
 		return release.VersionSettledKeys
 	}
 	return release.VersionInitial
@@ -63,6 +66,7 @@ func (s ChangeSettings) apply(c *Configuration, _ time.Time) error {
 		changeSetting(&c.Settings.MinDrainRate, s.MinDrainRate, DefaultMinDrainRate, "minimum drain rate %d is below %d"),
 		changeSetting(&c.Settings.Retention, s.Retention, time.Second, "retention %v is below %v"),
 		changeSetting(&c.Settings.ErasureDeadline, s.ErasureDeadline, MinErasureDeadline, "erasure deadline %v is below %v"),
+		changeSetting(&c.Settings.StaleCacheLifetime, s.StaleCacheLifetime, time.Second, "stale cache lifetime %v is below %v"),
 		changeSetting(&c.Settings.MaxFailoverLag, s.MaxFailoverLag, minFailoverLagLimit, "maximum failover lag %v is below %v"),
 	)
 }

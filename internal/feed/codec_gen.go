@@ -189,7 +189,7 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.Time)
 	o = msgp.AppendUint64(o, z.Revision)
 	o = msgp.AppendBool(o, z.IsLatest)
-	o = msgp.AppendBool(o, z.IsShipped)
+	o = msgp.AppendUint64(o, z.ShippedIncarnation)
 	return
 }
 
@@ -234,9 +234,9 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.IsShipped, bts, err = msgp.ReadBoolBytes(bts)
+		z.ShippedIncarnation, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "IsShipped")
+			err = msgp.WrapError(err, "ShippedIncarnation")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -256,7 +256,7 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Change) Msgsize() (s int) {
-	s = 1 + z.Entry.Msgsize() + msgp.Int64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Entry.Msgsize() + msgp.Int64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 

@@ -106,7 +106,7 @@ func (c *Change) MakeEvent(shard *topology.ShardID, isVersioned bool) Event {
 	key := entry.Key.GetObjectKey()
 	event := Event{Kind: eventKinds[entry.Kind], Key: key.Name, Shard: shard, Sequencer: FormatSequencer(entry.Content)}
 	if entry.Kind == KindInventory {
-		event.ReplicationStatus = FormatReplicationStatus(c.IsShipped)
+		event.ReplicationStatus = FormatReplicationStatus(c.ShippedIncarnation != 0)
 	} else {
 		event.Origin, event.Time = originNames[entry.Origin], time.UnixMilli(c.Time).UTC()
 	}

@@ -60,8 +60,8 @@ type Change struct {
 	Revision uint64 // See PageHeader.
 	// IsLatest says that, when the change was read, the key had no higher version.
 	IsLatest bool
-	// IsShipped is set in an inventory if the other cluster has the record.
-	IsShipped bool
+	// ShippedIncarnation is that of the peer that has the record, or zero. Only an inventory sets it.
+	ShippedIncarnation uint64
 }
 
 // Batch is the result of a Query.

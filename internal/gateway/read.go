@@ -242,7 +242,7 @@ func (g *Gateway) readRecord(ctx context.Context, bucket Bucket, key object.Key,
 		reply.address = g.findAddress(scope.cluster, key)
 		reply.ObjectReply, err = g.router.ReadObject(ctx, reply.address, key, maxBodySize)
 		reply.settledEpoch = scope.findRecordEpoch(key, &reply.ObjectReply)
-		bucket.recordSettledEpoch(key, reply.settledEpoch)
+		bucket.recordSettledEpoch(key, reply.settledEpoch, scope.configuration.Clusters[scope.cluster.GetPeer()].IsCompleteIncarnation(reply.address.Shard, reply.ShippedIncarnation))
 		bucket.recordPull(reply.Pull)
 		bucket.recordPending(key, reply.Pending)
 		bucket.recordAccessLimits(key, reply.AccessLimits)

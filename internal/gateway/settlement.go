@@ -12,9 +12,10 @@ import (
 // settledRead is the evidence of one read: no epoch before epoch can change the record that it returned.
 // A key is settled for a request if that epoch is at least the one in which the request takes effect.
 type settledRead struct {
-	key      object.Key // Of the object, not of a version.
-	epoch    object.Epoch
-	previous *settledRead
+	key       object.Key // Of the object, not of a version.
+	epoch     object.Epoch
+	isShipped bool // The other cluster has the record.
+	previous  *settledRead
 }
 
 // GetSettledEpoch returns an epoch such that no earlier one can change the result of the request's
@@ -27,6 +28,12 @@ func (r *PullRecorder) GetSettledEpoch(bucket Bucket, name string) object.Epoch 
 		}
 	}
 	return 0
+}
+
+// IsLastReadShipped reports whether the other cluster has the record that the request read last.
+func (r *PullRecorder) IsLastReadShipped() bool {
+	read := r.settled.Load()
+	return read != nil && read.isShipped
 }
 
 // isKeyUnsettled reports whether the rules for an unsettled key apply to a request on the named object that takes effect in epoch.
@@ -43,11 +50,11 @@ func (b Bucket) isKeyUnsettled(configuration *control.Configuration, name string
 }
 
 // recordSettledEpoch stores the evidence of a read of key for GetSettledEpoch.
-func (b Bucket) recordSettledEpoch(key object.Key, epoch object.Epoch) {
+func (b Bucket) recordSettledEpoch(key object.Key, epoch object.Epoch, isShipped bool) {
 	if b.Pulls == nil {
 		return
 	}
-	read := &settledRead{key: key.GetObjectKey(), epoch: epoch}
+	read := &settledRead{key: key.GetObjectKey(), epoch: epoch, isShipped: isShipped}
 	for !b.Pulls.settled.CompareAndSwap(read.previous, read) {
 		read.previous = b.Pulls.settled.Load()
 	}

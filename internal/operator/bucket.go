@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -14,18 +15,23 @@ type BucketDescription struct {
 	Owner       string              `json:"owner"` // The user's name.
 	CreatedAt   time.Time           `json:"created_at"`
 	Consistency control.Consistency `json:"consistency"`
+	Durability  control.Durability  `json:"durability"`
 	HasFeed     bool                `json:"has_feed"`
 }
 
 // BucketChange sets the fields of a BucketDescription that are not nil.
 type BucketChange struct {
 	Consistency *control.Consistency
+	Durability  *control.Durability
 	HasFeed     *bool
 }
 
 func describeBucket(configuration *control.Configuration, bucket *control.Bucket) BucketDescription {
 	owner := configuration.GetUser(bucket.Owner) // A user who owns a bucket cannot be deleted.
-	return BucketDescription{Name: bucket.Name, Owner: owner.Name, CreatedAt: bucket.CreatedAt, Consistency: bucket.GetConsistency(), HasFeed: bucket.FeedID != 0}
+	return BucketDescription{
+		Name: bucket.Name, Owner: owner.Name, CreatedAt: bucket.CreatedAt,
+		Consistency: bucket.GetConsistency(), Durability: bucket.GetDurability(), HasFeed: bucket.FeedID != 0,
+	}
 }
 
 // ListBuckets returns every bucket in order of name.
@@ -52,17 +58,22 @@ func (o *Operator) ChangeBucket(ctx context.Context, name string, change BucketC
 		return BucketDescription{}, fmt.Errorf("bucket %q does not exist", name)
 	}
 	description := describeBucket(configuration, bucket)
+	var commands []control.Command
 	if change.Consistency != nil {
-		if _, err := o.Submit(ctx, control.SetBucketConsistency{Bucket: bucket.GetReference(), Consistency: *change.Consistency}); err != nil {
-			return BucketDescription{}, fmt.Errorf("set the consistency of bucket %q: %w", name, err)
-		}
-		description.Consistency = *change.Consistency
+		description.Consistency, commands = *change.Consistency, append(commands, control.SetBucketConsistency{Bucket: bucket.GetReference(), Consistency: *change.Consistency})
+	}
+	if change.Durability != nil {
+		description.Durability, commands = *change.Durability, append(commands, control.SetBucketDurability{Bucket: bucket.GetReference(), Durability: *change.Durability})
 	}
 	if change.HasFeed != nil {
-		if _, err := o.Submit(ctx, control.SetBucketFeed{Bucket: bucket.GetReference(), IsEnabled: *change.HasFeed}); err != nil {
-			return BucketDescription{}, fmt.Errorf("set the change feed of bucket %q: %w", name, err)
-		}
-		description.HasFeed = *change.HasFeed
+		description.HasFeed, commands = *change.HasFeed, append(commands, control.SetBucketFeed{Bucket: bucket.GetReference(), IsEnabled: *change.HasFeed})
+	}
+	err = cmp.Or(description.Consistency.Validate(), description.Durability.Validate())
+	for index := 0; index < len(commands) && err == nil; index++ {
+		_, err = o.Submit(ctx, commands[index])
+	}
+	if err != nil {
+		return BucketDescription{}, fmt.Errorf("change bucket %q: %w", name, err)
 	}
 	return description, nil
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/bits-and-blooms/bitset"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/epochstore/epochstore/internal/base/wait"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/scheduler"
@@ -66,7 +65,7 @@ func (w *worker) runOfferPipeline(ctx context.Context) {
 		case w.options.IsShippingUrgent():
 			delay = urgentRoundInterval - time.Since(start)
 		}
-		if wait.Sleep(ctx, delay) != nil {
+		if w.waitForNextRound(ctx, delay, err != nil) != nil {
 			return
 		}
 	}

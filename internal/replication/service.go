@@ -107,6 +107,7 @@ func Start(options Options) *Service {
 	s.registerHandler(methodPull, (*worker).servePull)
 	options.Transport.Handle(methodProbe, s.serveProbe)
 	options.Server.SetPullerLookup(s.findPuller)
+	options.Server.SetShippingRequester(s.requestShipping)
 	options.Server.SetSettlementLookup(s.findSettledEpoch)
 	s.goroutines.Go(s.runPeerMonitor)
 	return s

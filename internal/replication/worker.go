@@ -38,6 +38,7 @@ type worker struct {
 	pins                     *pinnedVersions
 	progress                 *progressMeter
 	peerProbe                chan struct{}                        // Held by the goroutine that probes an unreachable peer.
+	roundWake                chan struct{}                        // Signaled while a write awaits the peer.
 	deferredWake             [shard.PriorityCount]chan struct{}   // Signaled when entries may have been deferred.
 	promotions               [shard.PriorityCount]chan object.Key // Records whose bodies a pull or another record waits for.
 	puller                   atomic.Pointer[puller]               // Nil unless the peer has an undrained epoch.
@@ -63,6 +64,7 @@ func (s *Service) newWorker(leader *maintenance.Leader) *worker {
 		chunkedTransfers: [...]*semaphore.Weighted{semaphore.NewWeighted(maxChunkedTransfers), semaphore.NewWeighted(maxChunkedTransfers)},
 		blobLocks:        blobLocks{held: map[object.BlobID]chan struct{}{}},
 		packs:            packCollector{writer: leader.NewPackWriter(s.options.Packs, identity.SenderIncarnation), isUrgent: s.options.IsShippingUrgent, goroutines: &s.goroutines, lock: make(chan struct{}, 1)},
+		roundWake:        make(chan struct{}, 1),
 		peerProbe:        make(chan struct{}, 1),
 		deferredWake:     [...]chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1)},
 		promotions:       [...]chan object.Key{make(chan object.Key, maxQueuedPromotions), make(chan object.Key, maxQueuedPromotions)},

@@ -59,6 +59,9 @@ func deleteObjects(r *request) error {
 	xml := r.startXML("DeleteResult")
 	for index, result := range results {
 		r.reportStepLease(result.Lease)
+		if result.Err == nil {
+			r.deletedNames = append(r.deletedNames, deletions[index].Name)
+		}
 		if result.Err != nil {
 			protocolError := r.convertError(result.Err)
 			xml.OpenElement("Error")

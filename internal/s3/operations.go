@@ -199,7 +199,7 @@ func isSupportedHeader(name, value string) bool {
 		return true
 	case "user-agent", "api-version", "cf-id", "te", "request-payer", "optional-object-attributes", "bypass-governance-retention":
 		return true // These describe the client, or permit something without requiring it.
-	case "expiration", "tagging-count":
+	case "expiration", "tagging-count", "replication-status":
 		return true // These are headers of a response, which s3cmd sends back in a copy.
 	case "object-annotation-directive":
 		return true // No object has annotations, so copying and excluding them are the same.

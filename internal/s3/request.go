@@ -37,15 +37,16 @@ type request struct {
 	operation *operation
 	identity  auth.Identity
 
-	bucketName string
-	key        string
-	versionID  object.VersionID
-	bucket     gateway.Bucket        // Set once resolved.
-	role       controlrpc.RoleStatus // Set by a read or a committed write; otherwise sampled for the response.
-	readRole   controlrpc.RoleStatus // Set by beginDependentRead.
-	errorCode  s3error.Code          // Set by sendError.
-	pulls      gateway.PullRecorder
-	granted    []access // What authorizeAccess has allowed in this attempt.
+	bucketName   string
+	key          string
+	versionID    object.VersionID
+	bucket       gateway.Bucket        // Set once resolved.
+	role         controlrpc.RoleStatus // Set by a read or a committed write; otherwise sampled for the response.
+	readRole     controlrpc.RoleStatus // Set by beginDependentRead.
+	errorCode    s3error.Code          // Set by sendError.
+	pulls        gateway.PullRecorder
+	granted      []access // What authorizeAccess has allowed in this attempt.
+	deletedNames []string // Set by deleteObjects.
 	// sawUndrained is set if an epoch was undrained at any step. The response reports the oldest state that the request read.
 	sawUndrained bool
 	presence     clientPresence

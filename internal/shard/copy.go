@@ -66,3 +66,6 @@ func (s *Shard) PlanCopy(peerIncarnation uint64, limit int) (*MarkForCopy, error
 	command.IsLast = len(command.Entries) < limit
 	return command, err
 }
+
+// GetPeerIncarnation returns Status.PeerIncarnation.
+func (s *Shard) GetPeerIncarnation() uint64 { return s.published.Load().Copy.PeerIncarnation }

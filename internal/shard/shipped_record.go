@@ -2,29 +2,29 @@ package shard
 
 import "github.com/epochstore/epochstore/internal/object"
 
-// IsRecordShipped reports whether the given incarnation of the peer has merged record, which the caller has read from key.
-// It reads a row only if the backlog has a change that is not newer than record.
-func (s *Shard) IsRecordShipped(key object.Key, record *object.Record, peerIncarnation uint32) (bool, error) {
+// FindShippedIncarnation returns the incarnation of the peer that has merged record, which the caller has read from key, or zero.
+// The result is valid only if that incarnation has its complete copy. No row is read unless the backlog has a change that is not newer than record.
+func (s *Shard) FindShippedIncarnation(key object.Key, record *object.Record) (uint64, error) {
 	state, latest := s.published.Load(), record.GetLatestVersion()
-	progress := &state.Copy
-	if latest.After(state.Version) && s.ownsEpoch(latest.Epoch) || progress.IsScanning || progress.PeerIncarnation != uint64(peerIncarnation) {
-		return false, nil
+	if latest.After(state.Version) && s.ownsEpoch(latest.Epoch) || state.Copy.IsScanning || state.Dirty.Head < state.Copy.EndPosition {
+		return 0, nil
 	}
 	if (state.Dirty.isEmpty() || state.OldestDirty.Version.After(latest)) && (state.DeferredCount == 0 || state.FirstDeferred.After(latest)) {
-		return true, nil
+		return state.Copy.PeerIncarnation, nil
 	}
-	if status, err := s.GetStatus(); err != nil || status.IsCopying || !latest.After(status.Shipped) || record.Underived != nil {
-		return !latest.After(status.Shipped), err
+	if record.Underived != nil { // Its key edits have entries of their own.
+		return 0, nil
 	}
 	// The peer merges a whole record, so the row's latest entry also stands for its earlier ones.
 	var row recordRow
-	if err := row.loadStored(s.table.Load(), key); err != nil || row.DirtyPosition >= state.Dirty.Head {
-		return false, err
+	table := s.table.Load()
+	if err := row.loadStored(table, key); err != nil || !row.exists || row.DirtyPosition >= state.Dirty.Head {
+		return 0, err
 	}
-	for priority := range Priority(PriorityCount) {
-		if _, isDeferred, err := s.table.Load().Get(appendPositionKey(nil, priority.getPrefix(), row.DirtyPosition)); err != nil || isDeferred {
-			return false, err
+	for priority := Priority(0); priority < PriorityCount && state.DeferredCount > 0; priority++ {
+		if _, isDeferred, err := table.Get(appendPositionKey(nil, priority.getPrefix(), row.DirtyPosition)); err != nil || isDeferred {
+			return 0, err
 		}
 	}
-	return true, nil
+	return state.Copy.PeerIncarnation, nil
 }

@@ -1,8 +1,8 @@
 //go:build interop
 
 // Package interop runs S3 clients with their default settings through a
-// failover and a drain. aws, python3 with boto3, rclone, s3cmd, mc, restic, node
-// and haproxy must be on PATH, and the AWS SDK for JavaScript on NODE_PATH.
+// failover and a drain. aws, python3 with boto3, rclone, s3cmd, mc, restic, node,
+// nginx and haproxy must be on PATH, and the AWS SDK for JavaScript on NODE_PATH.
 package interop
 
 import (

@@ -115,7 +115,7 @@ func TestCursorContinuesAcrossAFailback(t *testing.T) {
 			f.deleteVersion(b, "superseded", "")
 			page = f.requireEvents(b, page.Cursor, "epoch 2", "put unread replication", "delete superseded client")
 		})
-		require.NoError(t, f.waitUntilDrained())
+		require.NoError(f.t, f.waitUntilDrained())
 		page = f.requireEvents(topology.ClusterB, page.Cursor, "put drained drain", "drained 1")
 		f.requireContent(topology.ClusterB, "drained", "unshipped")
 		time.Sleep(2 * time.Second)
@@ -217,7 +217,7 @@ func TestClusterThatMissedTheStartOfAFeedAsksForAnInventory(t *testing.T) {
 		cursor := f.readChanges(topology.ClusterA).Cursor
 		f.putResource("key", "", "")
 		f.startStoppedMachines()
-		require.NoError(t, f.waitForStatus(chaos.CheckDrained))
+		require.NoError(f.t, f.waitForStatus(chaos.CheckDrained))
 		// The standby either started its feed before the merge, or says that it did not.
 		if events := f.readChanges(topology.ClusterB, "cursor", cursor).Events; len(events) != 1 || events[0].Key != "key" && events[0].Kind != feed.EventReconcile {
 			t.Errorf("the standby returned %+v, expected the upload or a marker", events)
@@ -230,7 +230,7 @@ func TestFeedSurvivesAForcedFailoverThatMissedIt(t *testing.T) {
 		heal, startSites := f.forceFailoverPast(func() { f.setFeed("simulation", true) })
 		heal()
 		startSites()
-		require.NoError(t, f.waitUntilDrained())
+		require.NoError(f.t, f.waitUntilDrained())
 		f.readChanges(topology.ClusterB, "start", "now")
 	})
 }
@@ -240,7 +240,7 @@ func TestPurgeErasesNamesFromTheFeed(t *testing.T) {
 		f.setFeed("simulation", true)
 		f.live = []tracedObject{f.putObject("bob/"+rand.Text(), 10)}
 		deleted, purged := f.putObject("alice/"+rand.Text(), 10), f.putObject("alice/"+rand.Text(), 10)
-		require.NoError(t, f.waitForStatus(chaos.CheckDrained))
+		require.NoError(f.t, f.waitForStatus(chaos.CheckDrained))
 		f.sendRequest(topology.ClusterA, s3client.Request{Method: http.MethodDelete, Key: deleted.name})
 		f.traceObject(deleted, true)
 		f.traceObject(purged, true)
@@ -264,7 +264,7 @@ func TestInventoryListsEveryVersionAndContinuesWithChanges(t *testing.T) {
 		f.enableVersioning()
 		for index, status := range slices.Concat(slices.Repeat([]string{"COMPLETED"}, 12), []string{"PENDING"}) {
 			if status == "PENDING" {
-				require.NoError(t, f.waitForStatus(chaos.CheckDrained))
+				require.NoError(f.t, f.waitForStatus(chaos.CheckDrained))
 				defer f.cutRoutes(isBetweenClusters)()
 			}
 			key := fmt.Sprint("key-", index%5)

@@ -99,20 +99,19 @@ func handleWait(request shardrpc.Request) {
 	}()
 }
 
-func (s *Service) handleReadInventory(request shardrpc.Request) error {
+func handleReadInventory(request shardrpc.Request) error {
 	var query feed.InventoryQuery
 	if _, err := query.UnmarshalMsg(request.Payload); err != nil {
 		return fmt.Errorf("decode the query of an inventory: %w", err)
 	}
-	peerIncarnation := s.options.GetConfiguration().Clusters[s.options.Cluster.GetPeer()].GetShardIncarnation(request.ID)
-	batch, err := readInventory(request.Shard, &query, peerIncarnation)
+	batch, err := readInventory(request.Shard, &query)
 	if err == nil {
 		request.Reply(codec.Encode(&batch))
 	}
 	return err
 }
 
-func readInventory(replica *shard.Shard, query *feed.InventoryQuery, peerIncarnation uint32) (batch feed.InventoryBatch, err error) {
+func readInventory(replica *shard.Shard, query *feed.InventoryQuery) (batch feed.InventoryBatch, err error) {
 	versions, err := replica.NewVersionCursor(object.Key{Bucket: query.Bucket, Name: query.Prefix})
 	if err != nil {
 		return batch, err
@@ -131,7 +130,7 @@ func readInventory(replica *shard.Shard, query *feed.InventoryQuery, peerIncarna
 		change := feed.Change{Entry: feed.NewEntry(key, record), IsLatest: versions.IsLatest}
 		entry := &change.Entry
 		entry.Kind, entry.Tags, entry.Grants = feed.KindInventory, slices.Clone(entry.Tags), slices.Clone(entry.Grants)
-		change.IsShipped, err = replica.IsRecordShipped(key, record, peerIncarnation)
+		change.ShippedIncarnation, err = replica.FindShippedIncarnation(key, record)
 		batch.Changes, batch.Next.Version, batch.Next.Source = append(batch.Changes, change), entry.Content.Version, entry.Content.Source
 		if byteCount += entry.Msgsize(); len(batch.Changes) >= query.MaxCount || byteCount >= query.MaxBytes {
 			break

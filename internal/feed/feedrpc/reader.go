@@ -259,7 +259,9 @@ func (r *Reader) readInventory(ctx context.Context, request Request, result *Res
 	for index := range batch.Changes {
 		change := &batch.Changes[index]
 		isSettled := change.Entry.Content.GetOrigin().Epoch >= r.Configuration.Epoch || !unsettled.ContainsKey(change.Entry.Key)
-		change.IsShipped = change.IsShipped && isSettled && r.Cluster == r.Configuration.GetPrimary()
+		if !isSettled || r.Cluster != r.Configuration.GetPrimary() || !r.Configuration.Clusters[r.Cluster.GetPeer()].IsCompleteIncarnation(position.Shard, change.ShippedIncarnation) {
+			change.ShippedIncarnation = 0
+		}
 	}
 	r.addEvents(result, position.Shard, batch.Changes)
 	if result.Revision, inventory.InventoryPosition = batch.Revision, batch.Next; batch.Next == (feed.InventoryPosition{}) {

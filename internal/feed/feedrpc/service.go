@@ -47,7 +47,7 @@ type Service struct {
 func Start(options Options) *Service {
 	s := &Service{options: options}
 	options.Server.HandleBulkRead(methodRead, handleRead)
-	options.Server.HandleBulkRead(methodReadInventory, s.handleReadInventory)
+	options.Server.HandleBulkRead(methodReadInventory, handleReadInventory)
 	options.Server.Handle(methodWait, handleWait)
 	s.runner = maintenance.StartRunner(maintenance.RunnerOptions[*worker]{
 		Host: options.Host, Logger: options.Logger,

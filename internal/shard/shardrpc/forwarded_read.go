@@ -125,11 +125,7 @@ func (s *Server) replyOnceShipped(request Request, observed []observation, reply
 		if time.Now().After(deadline) {
 			return ErrOverloaded
 		}
-		time.AfterFunc(shippingPollInterval, func() {
-			if !s.readWorkers.submitTask(readTask{request: request, handler: poll}) {
-				request.ReplyError(ErrOverloaded)
-			}
-		})
+		s.submitReadLater(request, shippingPollInterval, poll)
 		return nil
 	}
 	return poll(request)

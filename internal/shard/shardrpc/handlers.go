@@ -95,9 +95,15 @@ func (s *Server) replyWithRecord(request Request, input *objectRequest, settledE
 	if err != nil {
 		return err
 	}
+	var shippedIncarnation uint64
+	if record != nil && record.HasContent() {
+		if shippedIncarnation, err = request.Shard.FindShippedIncarnation(input.Key.GetObjectKey().MakeVersionKey(record.GetVersionID()), record); err != nil {
+			return err
+		}
+	}
 	header := codec.Encode(&ObjectReply{
 		Revision: request.Shard.GetRevision(), Record: record, Packed: packed, AccessLimits: limits,
-		Pull: request.pull, Pending: pending, Unpulled: request.unpulled, SettledEpoch: settledEpoch,
+		Pull: request.pull, Pending: pending, Unpulled: request.unpulled, SettledEpoch: settledEpoch, ShippedIncarnation: shippedIncarnation,
 	})
 	if !s.isForwarded(request.From) || record == nil && !input.Key.IsCurrentVersion() {
 		return request.replyWithBody(header, body)

@@ -22,6 +22,7 @@ import (
 //msgp:replace transport.Method with:uint16
 //msgp:replace PullResult with:uint8
 //msgp:replace VersionScope with:uint8
+//msgp:vartuple shippingWait
 //msgp:vartuple writeDependency objectRequest ObjectReply ChunkRequest chunkReply UploadRequest UploadReply
 //msgp:vartuple ListQuery ListPosition ListEntry shardReference listRequest listReply nodePage redirect
 
@@ -53,9 +54,22 @@ type ObjectReply struct {
 	SettledEpoch object.Epoch
 	// AccessLimits restrict Record while a later version lacks its body.
 	AccessLimits []object.AccessLimit
-	Body         []byte `msg:"-"` // The inline body, which follows the message.
+	// ShippedIncarnation is the result of shard.Shard.FindShippedIncarnation for a Record with content.
+	ShippedIncarnation uint64
+	Body               []byte `msg:"-"` // The inline body, which follows the message.
 	// Payload holds Body. The receiver may pass it to transport.ReleasePayload.
 	Payload []byte `msg:"-"`
+}
+
+// shippingWait is the request and the reply of methodAwaitShipping.
+type shippingWait struct {
+	Keys []object.Key // Only in the request.
+	// Version and DirtyTail are those of an observation. They are zero in the first request, and are then repeated from the last reply.
+	Version   object.Version
+	DirtyTail uint64
+	// Only the reply has these.
+	HasEnded        bool
+	PeerIncarnation uint64
 }
 
 // ChunkRequest names a range of a chunk for Router.LocateChunk.

@@ -43,18 +43,19 @@ type ServerOptions struct {
 
 // Server answers the requests that Routers send to this node's shards.
 type Server struct {
-	transport        *transport.Transport
-	host             *multiraft.Host
-	readWorkers      *workerPool
-	bulkWorkers      *workerPool
-	listWorkers      *workerPool
-	uploads          uploadBacklogs
-	admitUpload      func(id topology.ShardID, byteCount int) bool
-	pullerLookup     atomic.Pointer[PullerLookup]
-	settlementLookup atomic.Pointer[SettlementLookup]
-	writeHandlers    map[transport.Method]func(Request)
-	scheduler        *scheduler.Scheduler
-	clock            *wallClock
+	transport         *transport.Transport
+	host              *multiraft.Host
+	readWorkers       *workerPool
+	bulkWorkers       *workerPool
+	listWorkers       *workerPool
+	uploads           uploadBacklogs
+	admitUpload       func(id topology.ShardID, byteCount int) bool
+	pullerLookup      atomic.Pointer[PullerLookup]
+	settlementLookup  atomic.Pointer[SettlementLookup]
+	shippingRequester atomic.Pointer[ShippingRequester]
+	writeHandlers     map[transport.Method]func(Request)
+	scheduler         *scheduler.Scheduler
+	clock             *wallClock
 
 	localReadMutex sync.RWMutex // Held for reading by each local read; guards isClosed.
 	isClosed       bool
@@ -89,6 +90,7 @@ func NewServer(options ServerOptions) *Server {
 	s.Handle(methodRenewBlob, handleRenewBlob)
 	s.HandleBlocking(methodReadCopies, handleReadCopies)
 	s.HandleRead(methodReadObject, s.handleReadObject)
+	s.HandleRead(methodAwaitShipping, s.handleAwaitShipping)
 	s.handleRead(methodReadUpload, s.bulkWorkers, s.handleReadUpload)
 	s.handleRead(methodReadChunk, s.bulkWorkers, handleReadChunk)
 	s.transport.Handle(methodList, s.handleList)

@@ -18,7 +18,7 @@ func TestSettingsChangeOnlyTheNamedValueAndRefuseALowDrainRate(t *testing.T) {
 			t.Errorf("--min-drain-rate %s returned %v, expected an error that names the limit", rate, err)
 		}
 	}
-	expected := []string{"automatic-failover", "true", "repair-delay", "30m0s", "min-drain-rate", "5000", "max-failover-lag", "15m0s", "retention", "168h0m0s", "erasure-deadline", "24h0m0s", "default-consistency", "available"}
+	expected := []string{"automatic-failover", "true", "repair-delay", "30m0s", "min-drain-rate", "5000", "max-failover-lag", "15m0s", "retention", "168h0m0s", "erasure-deadline", "24h0m0s", "default-consistency", "available", "stale-cache-lifetime", "1m0s"}
 	if actual := strings.Fields(cluster.RunCommand("settings")); !slices.Equal(actual, expected) {
 		t.Errorf("the settings are %v, expected %v", actual, expected)
 	}

@@ -23,6 +23,7 @@ var operationsWithoutAllow = []string{
 // prepareOperationCases returns requests that succeed in this order. uploader writes their objects and starts their uploads.
 func prepareOperationCases(c, uploader client) []operationCase {
 	c.setVersioning("Enabled").expectStatus(200)
+	c.cluster.RunCommand("bucket", "set", c.bucket, "--feed", "on")
 	c.setPolicy(formatStatement("Allow", uploader.user.ID, "PutObject", "/*", ""))
 	version := "versionId=" + uploader.putObject("key", "content").getVersionID()
 	completed, aborted := uploader.createUpload("new").target, uploader.createUpload("video").target
@@ -77,6 +78,7 @@ func prepareOperationCases(c, uploader client) []operationCase {
 		{"ListObjects", "ListBucket", "GET", "", "", nil},
 		{"ListObjectsV2", "ListBucket", "GET", "?list-type=2", "", nil},
 		{"ListObjectVersions", "ListBucketVersions", "GET", "?versions", "", nil},
+		{"ListChanges", "ListBucket ListBucketVersions", "GET", "?changes", "", nil},
 		{"ListMultipartUploads", "ListBucketMultipartUploads", "GET", "?uploads", "", nil},
 		{"GetBucketPolicyStatus", "GetBucketPolicyStatus", "GET", "?policyStatus", "", nil},
 		{"GetObjectLockConfiguration", "GetBucketObjectLockConfiguration", "GET", "?object-lock", "", nil},

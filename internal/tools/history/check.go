@@ -34,6 +34,8 @@ type Options struct {
 	// AbandonedEpochs lists undrained epochs whose cluster was destroyed. Their
 	// acknowledged writes may be lost.
 	AbandonedEpochs []object.Epoch
+	// FinalVersions, if set, selects the rules of a versioned bucket.
+	FinalVersions *FinalVersions
 	// OnStaleRead, if set, is called concurrently for each read of an undrained primary that lags the
 	// other cluster. missedContent wrote or saw the content that it lacks, or is nil if it lacks only an edit.
 	OnStaleRead func(read, missedContent *Operation)
@@ -113,6 +115,10 @@ func (c *keyChecker) checkKey(key uint32, recorded view, indexes []uint32) {
 		c.classifyOperation(recorded.getOperation(int(index)))
 	}
 	slices.SortFunc(c.answered, func(x, y *Operation) int { return cmp.Compare(x.Start, y.Start) })
+	if c.options.FinalVersions != nil {
+		c.checkVersionedKey()
+		return
+	}
 	c.collectCommits()
 	c.checkRealTimeOrder()
 	c.checkSelfCopies()

@@ -44,6 +44,7 @@ type Report struct {
 	AnsweredReadCount      int `json:"answered_reads"`
 	PulledCount            int `json:"pulled_requests"`
 	FinalKeyCount          int `json:"keys_checked_on_both_clusters"`
+	FinalVersionCount      int `json:"versions_checked_on_both_clusters,omitempty"`
 	// UndecidedCount counts the linearizability searches that ran out of steps.
 	// All other rules were still checked for their keys.
 	UndecidedCount int         `json:"undecided_searches"`
@@ -59,6 +60,7 @@ func (r *Report) Add(other Report) {
 	r.AnsweredReadCount += other.AnsweredReadCount
 	r.PulledCount += other.PulledCount
 	r.FinalKeyCount += other.FinalKeyCount
+	r.FinalVersionCount += other.FinalVersionCount
 	r.UndecidedCount += other.UndecidedCount
 	r.ViolationCount += other.ViolationCount
 	r.Violations = append(r.Violations, other.Violations...)

@@ -19,6 +19,7 @@ func (e *exchange) decodeReply(operation *history.Operation) {
 	header := &e.response.Header
 	operation.Status = uint16(header.StatusCode())
 	operation.Outcome = e.classifyReply(operation.Kind)
+	operation.VersionID = history.HashVersionText(header.Peek("X-Amz-Version-Id"))
 	operation.IsPrimary = string(header.Peek("X-Epochstore-Role")) == "primary"
 	operation.IsDrained = string(header.Peek("X-Epochstore-Undrained")) == "false"
 	switch string(header.Peek("X-Epochstore-Pulled")) {

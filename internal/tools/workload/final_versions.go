@@ -1,0 +1,107 @@
+package workload
+
+import (
+	"context"
+	"crypto/md5"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/epochstore/epochstore/internal/tools/history"
+	"github.com/epochstore/epochstore/internal/tools/s3client"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// listingConcurrency is the number of listings that ListFinalVersions runs at once.
+const listingConcurrency = 16
+
+// EnableVersioning enables versioning of the bucket through the first node of cluster.
+func (d *Driver) EnableVersioning(cluster topology.Site) error {
+	current := exchange{driver: d, client: d.clients[cluster][0]}
+	current.beginVersioningRequest("Enabled")
+	if err := current.sendPreparatoryRequest(); err != nil {
+		return fmt.Errorf("enable versioning of bucket %q on cluster %v: %w", d.options.Bucket, cluster, err)
+	}
+	return nil
+}
+
+// versionPage is a reply to ListObjectVersions.
+type versionPage struct {
+	IsTruncated   bool
+	NextKeyMarker string
+	NextVersionID string `xml:"NextVersionIdMarker"`
+	Elements      []struct {
+		Key string
+		history.ObjectVersion
+	} `xml:",any"`
+}
+
+// ListFinalVersions lists the versions of every key that was ever written, on both clusters. Call it when ReadFinalState
+// may be called. The names must be results of GetScatteredKeyName.
+func (d *Driver) ListFinalVersions(ctx context.Context) (*history.FinalVersions, error) {
+	keyCount := len(d.findWrittenRegisters())
+	keys := make(map[string]uint32, keyCount)
+	for key := range uint32(keyCount) {
+		keys[d.options.GetKeyName(key)] = key
+	}
+	final := &history.FinalVersions{HashETag: func(body history.Value) history.VersionHash {
+		if body == history.CorruptValue {
+			return 0
+		}
+		return history.HashVersionText(fmt.Appendf(nil, `"%x"`, md5.Sum(d.bodies.appendBody(nil, body, d.options.GetBodySize(body)))))
+	}}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(listingConcurrency)
+	for _, cluster := range topology.Clusters {
+		listed := make([][]history.ListedVersion, keyCount)
+		final.Listed[cluster] = listed
+		for digit := range 16 {
+			group.Go(func() error {
+				return d.listVersions(ctx, cluster, fmt.Sprintf("%s%x", scatteredKeyPrefix, digit), func(name string, version history.ObjectVersion) {
+					if key, found := keys[name]; found {
+						id, etag := history.HashVersionText([]byte(version.ID)), history.HashVersionText([]byte(version.ETag))
+						listed[key] = append(listed[key], history.ListedVersion{ID: id, ETag: etag, IsLatest: version.IsLatest})
+					}
+				})
+			})
+		}
+	}
+	return final, group.Wait()
+}
+
+// listVersions visits the versions and delete markers under prefix. It repeats a failed request on the next node.
+func (d *Driver) listVersions(ctx context.Context, cluster topology.Site, prefix string, visit func(name string, version history.ObjectVersion)) error {
+	current, page := exchange{driver: d}, versionPage{IsTruncated: true}
+	for node, failureCount := 0, 0; page.IsTruncated && ctx.Err() == nil; node++ {
+		query := "prefix=" + s3client.EscapeQueryValue(prefix)
+		if page.NextKeyMarker != "" {
+			query = "key-marker=" + s3client.EscapeQueryValue(page.NextKeyMarker) + "&" + query + "&version-id-marker=" + page.NextVersionID
+		}
+		current.client = d.clients[cluster][node%len(d.clients[cluster])]
+		current.beginRequest(http.MethodGet, "", query+"&versions=")
+		err := current.sendPreparatoryRequest()
+		if answering := string(current.response.Header.Peek("X-Epochstore-Cluster")); err == nil && answering != cluster.String() {
+			err = errors.New("the request was forwarded to cluster " + answering)
+		}
+		if err == nil {
+			page = versionPage{}
+			if err := xml.Unmarshal(current.response.Body, &page); err != nil {
+				return fmt.Errorf("decode the versions under %q of cluster %v: %w", prefix, cluster, err)
+			}
+			for _, element := range page.Elements {
+				if element.ID != "" {
+					visit(element.Key, element.ObjectVersion)
+				}
+			}
+		} else if failureCount++; failureCount == maxAttemptCount {
+			return fmt.Errorf("list the versions under %q of cluster %v: %w", prefix, cluster, err)
+		} else {
+			time.Sleep(retryInterval)
+		}
+	}
+	return ctx.Err()
+}

@@ -177,7 +177,7 @@ func (r *round) makeFilter(current pass, onTaken func(*shard.DirtyEntry)) shard.
 	if current == passFinal {
 		return shard.DirtyFilter{SelectsEntry: isUntaken, OnSkip: onTaken}
 	}
-	filter := shard.DirtyFilter{SelectsEntry: func(entry *shard.DirtyEntry) bool { return entry.IsCorrection() && isUntaken(entry) }}
+	filter := shard.DirtyFilter{SelectsEntry: func(entry *shard.DirtyEntry) bool { return entry.IsCorrection() && isUntaken(entry) }, GroupsUnits: true}
 	if current == passRecords {
 		filter.SelectsRecord = func(entry *shard.DirtyEntry, record *object.Record) bool {
 			return record.Content.Deleted || record.Content.Size == 0 || !isBodyAttached(entry, record)

@@ -35,6 +35,8 @@ type DirtyFilter struct {
 	SelectsEntry  func(*DirtyEntry) bool                 // No record is read for the others. It may run concurrently with the reader's caller.
 	SelectsRecord func(*DirtyEntry, *object.Record) bool // It is not called for a collected record.
 	OnSkip        func(*DirtyEntry)                      // Read calls it for each entry that it passes without returning it.
+	// GroupsUnits makes Read return the records of one object together, out of the order of the list. It excludes OnSkip.
+	GroupsUnits bool
 }
 
 // DirtyReader reads claimed entries of the dirty list in order, with their objects.
@@ -57,6 +59,8 @@ type dirtyLookup struct {
 	end        uint64 // The position after entries.
 	nextLength int    // The number of rows that the next lookup selects.
 	err        error
+	// groupedCount is the initial length of entries, if groupByObject has reordered them, and otherwise zero.
+	groupedCount int
 }
 
 type readAheadRow struct {
@@ -94,8 +98,13 @@ func (r *DirtyReader) Close() {
 	}
 }
 
-// GetPosition returns the position of the first entry that Read has neither returned nor skipped.
-func (r *DirtyReader) GetPosition() uint64 { return r.end - uint64(len(r.entries)) }
+// GetPosition returns a position below which Read has returned or skipped every entry.
+func (r *DirtyReader) GetPosition() uint64 {
+	if len(r.entries) == 0 {
+		return r.end
+	}
+	return r.end - uint64(max(len(r.entries), r.groupedCount))
+}
 
 // Read returns up to maxCount further objects without their bodies, and stops once those reach maxBodyBytes or the
 // records reach maxReadRecordsSize. It advances until the range has ended, but with a filter it may return no object.
@@ -211,7 +220,11 @@ func (r *DirtyReader) lookUpEntries(from uint64, length int) dirtyLookup {
 	if err == nil {
 		err = r.markUnits(rows)
 	}
-	return dirtyLookup{entries: entries, rows: rows, end: from + uint64(len(entries)), nextLength: min(2*length, readAheadLength), err: err}
+	lookup := dirtyLookup{entries: entries, rows: rows, end: from + uint64(len(entries)), nextLength: min(2*length, readAheadLength), err: err}
+	if r.Filter.GroupsUnits {
+		lookup.groupByObject()
+	}
+	return lookup
 }
 
 // listEntries returns the entries of a lookup, and the indexes of those that the filter selects.

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"math"
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/object"
@@ -8,17 +9,32 @@ import (
 
 //msgp:ignore keyEditCache
 
-// keyEditCache holds what every offer of a unit would otherwise scan for. It is valid until a row of its object changes.
+// keyEditCache holds what every offer of a unit would otherwise scan for. It is valid until a row of its object changes, unless recordMerge follows that.
 type keyEditCache struct {
 	key object.Key // Of the object.
+	// lowestOffered, unless zero, is the lowest position for which findHiddenSince will be called.
+	lowestOffered object.VersionID
 
-	reportedEdits    keyEdits // Read-only.
-	hasReportedEdits bool
-	lacksLegacyEdits bool
+	reportedEdits, selfCopies       keyEdits // Read-only.
+	hasReportedEdits, hasSelfCopies bool
+	lacksLegacyEdits                bool
 
-	// hiddenSince is the result of findHiddenSince for hiddenPosition and every lower position, unless it is zero.
-	hiddenSince    object.Version
-	hiddenPosition object.VersionID
+	// hiding is the result of listEarlierVersions for the versions of reportedEdits and for scannedAbove, if hasHiding is set.
+	hiding       []object.VersionID
+	scannedAbove object.VersionID
+	hasHiding    bool
+}
+
+// newKeyEditCache returns the cache for offers, which belong to one object.
+func newKeyEditCache(offers []Offer) keyEditCache {
+	var cache keyEditCache
+	for index := range offers {
+		record := &offers[index].Record
+		if position := record.GetPosition(); record.HasContent() && (cache.lowestOffered == object.VersionID{} || position.Compare(cache.lowestOffered) < 0) {
+			cache.key, cache.lowestOffered = offers[index].Key.GetObjectKey(), position
+		}
+	}
+	return cache
 }
 
 // getEditCache returns the cache of the object key. If v has none, the result is empty and not shared.
@@ -32,6 +48,18 @@ func (v view) getEditCache(key object.Key) *keyEditCache {
 	return v.editCache
 }
 
+func (c *keyEditCache) discardRows() { *c = keyEditCache{key: c.key, lowestOffered: c.lowestOffered} }
+
+// recordMerge follows the change of the record of key to merged. The creation or the edit of a named version changes no key edit.
+func (c *keyEditCache) recordMerge(key object.Key, merged *object.Record) {
+	switch position := merged.GetPosition(); {
+	case !key.IsVersion() || !merged.IsVisible():
+		c.discardRows()
+	case c.hasHiding && !position.Version.After(c.getLatestReported()) && position.Compare(object.VersionID{Version: c.getLatestReported()}) <= 0:
+		c.hiding = append(c.hiding, position)
+	}
+}
+
 // listReportedEdits returns up to maxReportedKeyEdits key edits.
 func (c *keyEditCache) listReportedEdits(source view) (_ keyEdits, err error) {
 	if !c.hasReportedEdits {
@@ -41,20 +69,37 @@ func (c *keyEditCache) listReportedEdits(source view) (_ keyEdits, err error) {
 	return c.reportedEdits, err
 }
 
-// mayHaveSelfCopies reports false if no key edit has object.KeyEditIsCopy. It needs listReportedEdits.
-func (c *keyEditCache) mayHaveSelfCopies() bool {
-	return len(c.reportedEdits) == maxReportedKeyEdits || slices.ContainsFunc(c.reportedEdits, func(edit *keyEdit) bool { return edit.Flags&object.KeyEditIsCopy != 0 })
+func (c *keyEditCache) getLatestReported() object.Version {
+	return c.reportedEdits[len(c.reportedEdits)-1].Version
+}
+
+// listSelfCopies returns copies of key edits that include those of the self-copies whose source had the row of key.
+func (c *keyEditCache) listSelfCopies(source view, key object.Key) (copies keyEdits, err error) {
+	edits, err := c.listReportedEdits(source)
+	if len(edits) == maxReportedKeyEdits && !c.hasSelfCopies && err == nil {
+		c.selfCopies, err = source.scanKeyEdits(c.key.MakeSelfCopyPrefix(), math.MaxInt)
+		c.hasSelfCopies = err == nil
+	}
+	if c.hasSelfCopies {
+		edits = c.selfCopies
+	}
+	for _, edit := range edits {
+		if edit.Flags&object.KeyEditIsCopy != 0 && (key.IsObject() || edit.Found == key.GetVersionID()) {
+			copies = append(copies, new(*edit))
+		}
+	}
+	return copies, err
 }
 
 // findHiddenSince is findEarliestAbove for the versions of reportedEdits, which must not be empty.
-func (c *keyEditCache) findHiddenSince(source view, position object.VersionID) (object.Version, error) {
-	if c.hiddenSince != (object.Version{}) && position.Compare(c.hiddenPosition) <= 0 {
-		return c.hiddenSince, nil
+func (c *keyEditCache) findHiddenSince(source view, position object.VersionID) (earliest object.Version, err error) {
+	from := c.reportedEdits[0].Version
+	if !c.hasHiding || position.Compare(c.scannedAbove) < 0 {
+		if c.scannedAbove = position; c.lowestOffered != (object.VersionID{}) {
+			c.scannedAbove = slices.MinFunc([]object.VersionID{position, c.lowestOffered}, object.VersionID.Compare)
+		}
+		c.hiding, err = source.listEarlierVersions(c.key, c.scannedAbove, from, c.getLatestReported())
+		c.hasHiding = err == nil
 	}
-	from, through := c.reportedEdits[0].Version, c.reportedEdits[len(c.reportedEdits)-1].Version
-	earliest, err := source.findEarliestAbove(c.key, position, from, through)
-	if err == nil && !earliest.After(from) { // The scan has ended above position.
-		c.hiddenSince, c.hiddenPosition = earliest, position
-	}
-	return earliest, err
+	return findEarliestAmong(c.hiding, position, from), err
 }

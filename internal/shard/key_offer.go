@@ -2,7 +2,6 @@ package shard
 
 import (
 	"errors"
-	"math"
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/object"
@@ -79,17 +78,6 @@ func findReplacedNullVersion(stable object.Version, local *object.Record, offer 
 	return content, content.Flags.MayCoverVersions() && offer.Key.IsObject()
 }
 
-// listSelfCopies returns key edits that include those of the self-copies whose source had the row of key.
-func (v view) listSelfCopies(key object.Key) (keyEdits, error) {
-	if isUnsettled, err := v.isUnsettled(key); err != nil || !isUnsettled || !key.IsObjectOrVersion() {
-		return nil, err
-	}
-	if key.IsObject() {
-		return v.scanKeyEdits(key.MakeSelfCopyPrefix(), math.MaxInt)
-	}
-	return v.scanKeyEdits(object.KeyEdit{Found: key.GetVersionID(), Flags: object.KeyEditIsCopy}.MakeFoundPrefix(key.GetObjectKey()), math.MaxInt)
-}
-
 // evaluateHistory reports whether recordHistory needs a log write for offer, even if that changes no register of local.
 // If the object has key edits, it also returns merged with the versions that they will give it, unless a higher version arrives.
 func (v view) evaluateHistory(local *object.Record, offer *Offer, merged *object.Record) (isChanged bool, shown *object.Record, err error) {
@@ -100,8 +88,8 @@ func (v view) evaluateHistory(local *object.Record, offer *Offer, merged *object
 	cache := v.getEditCache(offer.Key.GetObjectKey())
 	edits, err := cache.listReportedEdits(v)
 	var copies keyEdits
-	if err == nil && cache.mayHaveSelfCopies() {
-		copies, err = v.listSelfCopies(offer.Key)
+	if err == nil {
+		copies, err = cache.listSelfCopies(v, offer.Key)
 	}
 	isChanged = isChanged || slices.ContainsFunc(copies, func(edit *keyEdit) bool { return edit.inheritRegisters(offer.Key, &offer.Record) })
 	if err != nil || !merged.HasContent() || len(edits) == 0 {
@@ -120,31 +108,52 @@ func (v view) evaluateHistory(local *object.Record, offer *Offer, merged *object
 
 // findEarliestAbove returns the earliest creation of a visible version of key above position. It returns
 // the first one that it reads at or below from, and object.HighestVersion if there is none at or below through.
-func (v view) findEarliestAbove(key object.Key, position object.VersionID, from, through object.Version) (earliest object.Version, err error) {
-	earliest, first := object.HighestVersion, object.VersionID{Version: through}
+func (v view) findEarliestAbove(key object.Key, position object.VersionID, from, through object.Version) (object.Version, error) {
+	positions, err := v.listEarlierVersions(key, position, from, through)
+	return findEarliestAmong(positions, position, from), err
+}
+
+// findEarliestAmong is findEarliestAbove for a result of listEarlierVersions.
+func findEarliestAmong(positions []object.VersionID, position object.VersionID, from object.Version) object.Version {
+	earliest := object.HighestVersion
+	for index := 0; index < len(positions) && earliest.After(from); index++ {
+		if positions[index].Compare(position) > 0 {
+			earliest = object.MinVersion(earliest, positions[index].Version)
+		}
+	}
+	return earliest
+}
+
+// listEarlierVersions returns the visible versions of key above position that were created at or below
+// through, highest first. It ends with the first one that was created at or below from.
+func (v view) listEarlierVersions(key object.Key, position object.VersionID, from, through object.Version) (positions []object.VersionID, err error) {
+	first := object.VersionID{Version: through}
 	if first.Compare(position) <= 0 {
-		return earliest, nil
+		return nil, nil
 	}
 	rows, err := v.rows.NewIterator(makeRecordKey(key.MakeVersionKey(first)), makeRecordKey(key.MakeVersionKey(position)))
 	if err != nil {
-		return earliest, err
+		return nil, err
 	}
 	defer func() { err = errors.Join(err, rows.Close()) }()
 	var higher storedRecord
-	for isValid := rows.First(); isValid && earliest.After(from); {
-		if id := decodeRecordKey(rows.Key()).GetVersionID(); id.Version.After(through) { // The self-copies of one source are ordered by creation.
+	for isValid := rows.First(); isValid; {
+		id := decodeRecordKey(rows.Key()).GetVersionID()
+		if id.Version.After(through) { // The self-copies of one source are ordered by creation.
 			isValid = rows.SeekGE(makeRecordKey(key.MakeVersionKey(object.VersionID{Version: through, Source: id.Source})))
 			continue
 		}
 		if err := decodeValue(rows.Key(), rows.Row(), &higher); err != nil {
-			return earliest, err
+			return nil, err
 		}
 		if higher.Record.IsVisible() {
-			earliest = object.MinVersion(earliest, higher.Record.Content.Version)
+			if positions = append(positions, id); !id.Version.After(from) {
+				break
+			}
 		}
 		isValid = rows.Next()
 	}
-	return earliest, nil
+	return positions, nil
 }
 
 // recordHistory precedes the merge of offer into local.
@@ -154,10 +163,17 @@ func (tx *transaction) recordHistory(local *object.Record, offer *Offer) error {
 			return err
 		}
 	}
-	edits, err := tx.getView().listSelfCopies(offer.Key)
+	source := tx.getView()
+	if isUnsettled, err := source.isUnsettled(offer.Key); err != nil || !isUnsettled || !offer.Key.IsObjectOrVersion() {
+		return err
+	}
+	source.editCache = &tx.buffers.editCache
+	cache := source.getEditCache(offer.Key.GetObjectKey())
+	edits, err := cache.listSelfCopies(source, offer.Key)
 	for index := 0; index < len(edits) && err == nil; index++ {
 		edit := edits[index]
 		if isChanged := edit.inheritRegisters(offer.Key, local); edit.inheritRegisters(offer.Key, &offer.Record) || isChanged {
+			cache.discardRows()
 			err = tx.storeMetadata(edit.MakeKey(offer.Key.GetObjectKey()), &edit.record)
 		}
 	}

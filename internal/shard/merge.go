@@ -254,7 +254,6 @@ func (m *Merge) mergeOffer(tx *transaction, offer *Offer, body rowstore.Body) (O
 	if err != nil || effect.Changed == 0 {
 		return effect.Outcome, err
 	}
-	tx.buffers.editCache = keyEditCache{}
 	if !m.IsLegacy && merged.Content.Deleted {
 		if wouldRegress, err := tx.wouldRegress(row, offer); wouldRegress || err != nil {
 			return OutcomeNeedContent, err
@@ -289,6 +288,7 @@ func (m *Merge) mergeOffer(tx *transaction, offer *Offer, body rowstore.Body) (O
 		}
 	}
 	tx.buffers.keyChanges.recordChange(row, &merged)
+	tx.buffers.editCache.recordMerge(offer.Key, &merged)
 	if err := tx.recordShownState(row); err != nil {
 		return 0, err
 	}

@@ -26,7 +26,7 @@ type unitPlan struct {
 // evaluateOffers returns a plan in which each offer has the effect that it would have alone.
 func (m *Merge) evaluateOffers(s *Shard, source view, offers []Offer) (plan *unitPlan, err error) {
 	plan = &unitPlan{offers: offers, effects: make([]OfferEffect, len(offers)), merged: make([]object.Record, len(offers))}
-	source.editCache = new(keyEditCache)
+	source.editCache = new(newKeyEditCache(offers))
 	for index := 0; index < len(offers) && err == nil; index++ {
 		plan.effects[index], plan.merged[index], err = m.evaluateOffer(source, s.ownsEpoch(source.state.Version.Epoch), new(recordRow), &offers[index])
 	}
@@ -312,6 +312,7 @@ func (m *Merge) mergeUnit(tx *transaction, unit Unit, outcomes []Outcome) error 
 	if err != nil {
 		return err
 	}
+	tx.buffers.editCache = newKeyEditCache(offers)
 	for _, isVersion := range [...]bool{false, true} { // Key edits come first.
 		for index := range offers {
 			switch {

@@ -160,6 +160,7 @@ func (b *offerBatch) deferKey(group []shard.DirtyObject, key object.Key) []shard
 func (w *worker) addUnit(ctx context.Context, source *shard.UnitSource, batch *offerBatch, query shard.UnitQuery, group []shard.DirtyObject) error {
 	query.Key = group[0].Entry.Key.GetObjectKey()
 	query.IsWhole = len(group) == 1 && query.Pinned == object.Key{} && group[0].IsWholeUnit(query.Shipped)
+	query.AttachedSize = maxAttachedBodySize
 	var dueBodies [][]byte
 	for _, dirty := range group {
 		query.Offers = append(query.Offers, dirty.MakeOffer())

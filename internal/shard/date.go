@@ -172,12 +172,10 @@ func (tx *transaction) findLastDatedVersion(key object.Key, current *object.Reco
 	}
 	var summary versionSummary
 	isKnown, err := tx.getView().loadSummary(key, &summary)
-	isHeadFirst := summary.highest == summary.head && current.IsVisible() && !considersAll // The scan would end at its first row.
-	if err != nil || isKnown && (summary.rowCount == 0 || isHeadFirst) {
-		return last, err
+	if isHeadFirst := isKnown && summary.highest == summary.head; err != nil || isHeadFirst && current.IsVisible() && !considersAll {
+		return last, err // The scan would end at its first row.
 	}
-	first, end := key.MakeVersionKey(highestPosition), key.MakeVersionKey(object.CurrentVersionID)
-	err = scanValues(tx.batch, makeRecordKey(first), makeRecordKey(end), selectIfLater)
+	err = tx.getView().scanStoredVersions(key, highestPosition, selectIfLater)
 	return last, err
 }
 

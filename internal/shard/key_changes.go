@@ -130,8 +130,7 @@ func (edits keyEdits) needsRowsOutsideRanges(past *pastVersion) bool {
 
 // scanHistoryRanges returns the past versions of key in ranges, which must be in descending order of start. It reads no row twice.
 func (v view) scanHistoryRanges(key object.Key, ranges []historyRange, purge object.Version) (versions []*pastVersion, err error) {
-	first, end := key.MakeVersionKey(object.VersionID{Version: object.HighestVersion}), key.MakeVersionKey(object.CurrentVersionID)
-	rows, err := v.rows.NewIterator(makeRecordKey(first), makeRecordKey(end))
+	rows, err := v.openVersionRows(key, highestPosition, object.CurrentVersionID)
 	if err != nil {
 		return nil, err
 	}

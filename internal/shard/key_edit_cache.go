@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"math"
 	"slices"
 
@@ -17,7 +18,8 @@ type keyEditCache struct {
 
 	reportedEdits, selfCopies       keyEdits // Read-only.
 	hasReportedEdits, hasSelfCopies bool
-	lacksLegacyEdits                bool
+	hasLegacyEdits                  bool // It is set with reportedEdits.
+	hasSentinel, isSentinelKnown    bool
 
 	// hiding is the result of listEarlierVersions for the versions of reportedEdits and for scannedAbove, if hasHiding is set.
 	hiding       []object.VersionID
@@ -62,11 +64,41 @@ func (c *keyEditCache) recordMerge(key object.Key, merged *object.Record) {
 
 // listReportedEdits returns up to maxReportedKeyEdits key edits.
 func (c *keyEditCache) listReportedEdits(source view) (_ keyEdits, err error) {
-	if !c.hasReportedEdits {
-		c.reportedEdits, err = source.scanFirstKeyEdits(c.key, maxReportedKeyEdits)
-		c.hasReportedEdits = err == nil
+	if c.hasReportedEdits {
+		return c.reportedEdits, nil
 	}
+	c.reportedEdits = nil
+	firstEdit := makeRecordKey(c.key.MakeKeyEditPrefix())
+	err = scanValues(source.rows, makeRecordKey(makeFollowingKey(makeKeyEditSentinel(c.key))), makeRecordKey(c.key.MakeSnapshotStart()), func(rowKey []byte, stored *storedRecord) bool {
+		if bytes.Compare(rowKey, firstEdit) < 0 {
+			c.hasLegacyEdits = true
+		} else {
+			c.reportedEdits = append(c.reportedEdits, newStoredKeyEdit(rowKey, stored))
+		}
+		return len(c.reportedEdits) < maxReportedKeyEdits
+	})
+	slices.SortFunc(c.reportedEdits, compareKeyEdits)
+	c.hasReportedEdits = err == nil
 	return c.reportedEdits, err
+}
+
+// findSentinel reports whether the object has a sentinel.
+func (c *keyEditCache) findSentinel(source view) (_ bool, err error) {
+	if !c.isSentinelKnown {
+		_, c.hasSentinel, err = source.rows.Get(makeRecordKey(makeKeyEditSentinel(c.key)))
+		c.isSentinelKnown = err == nil
+	}
+	return c.hasSentinel, err
+}
+
+// takeKeyEdits is view.listKeyEdits. The caller may modify the result, so it empties c.
+func (c *keyEditCache) takeKeyEdits(source view) (edits, legacySnapshots keyEdits, err error) {
+	defer c.discardRows()
+	if !c.hasReportedEdits || len(c.reportedEdits) == maxReportedKeyEdits {
+		return source.listKeyEdits(c.key)
+	}
+	edits, legacySnapshots = c.reportedEdits.splitSnapshots()
+	return edits, legacySnapshots, nil
 }
 
 func (c *keyEditCache) getLatestReported() object.Version {

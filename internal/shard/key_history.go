@@ -77,8 +77,7 @@ func (v view) loadHistory(key object.Key, edits keyEdits, removals map[object.Ke
 	nullRow := &pastVersion{key: key, position: null.Record.GetPosition(), record: null.Record}
 	nullRow.applyRemoval(removals[key])
 	versions := []*pastVersion{nullRow}
-	first, end := key.MakeVersionKey(object.VersionID{Version: object.HighestVersion}), key.MakeVersionKey(object.CurrentVersionID)
-	err = scanValues(v.rows, makeRecordKey(first), makeRecordKey(end), func(rowKey []byte, stored *storedRecord) bool {
+	err = v.scanStoredVersions(key, highestPosition, func(rowKey []byte, stored *storedRecord) bool {
 		past := newPastVersion(rowKey, stored, removals, purge)
 		if past.hasExisted() {
 			versions = append(versions, past)

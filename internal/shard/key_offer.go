@@ -131,7 +131,7 @@ func (v view) listEarlierVersions(key object.Key, position object.VersionID, fro
 	if first.Compare(position) <= 0 {
 		return nil, nil
 	}
-	rows, err := v.rows.NewIterator(makeRecordKey(key.MakeVersionKey(first)), makeRecordKey(key.MakeVersionKey(position)))
+	rows, err := v.openVersionRows(key, first, position)
 	if err != nil {
 		return nil, err
 	}
@@ -164,10 +164,10 @@ func (tx *transaction) recordHistory(local *object.Record, offer *Offer) error {
 		}
 	}
 	source := tx.getView()
+	source.editCache = &tx.buffers.editCache
 	if isUnsettled, err := source.isUnsettled(offer.Key); err != nil || !isUnsettled || !offer.Key.IsObjectOrVersion() {
 		return err
 	}
-	source.editCache = &tx.buffers.editCache
 	cache := source.getEditCache(offer.Key.GetObjectKey())
 	edits, err := cache.listSelfCopies(source, offer.Key)
 	for index := 0; index < len(edits) && err == nil; index++ {

@@ -30,6 +30,7 @@ func (tx *transaction) markUnsettled(key object.Key, record *object.Record) erro
 }
 
 func (tx *transaction) writeSentinel(key object.Key, version object.Version) error {
+	tx.buffers.editCache.discardRows()
 	tx.state.LatestKeyEdit = object.MaxVersion(tx.state.LatestKeyEdit, version)
 	return tx.storeMetadata(makeKeyEditSentinel(key), new(object.NewTombstone(tx.state.LatestKeyEdit)))
 }
@@ -37,11 +38,11 @@ func (tx *transaction) writeSentinel(key object.Key, version object.Version) err
 func (s *state) mayHaveSentinels() bool { return s.Tombstones.Head < s.SentinelsEnd }
 
 // isUnsettled reports whether the object of key has a sentinel. In normal operation it reads no row.
-func (v view) isUnsettled(key object.Key) (found bool, err error) {
-	if v.state.mayHaveSentinels() {
-		_, found, err = v.rows.Get(makeRecordKey(makeKeyEditSentinel(key.GetObjectKey())))
+func (v view) isUnsettled(key object.Key) (bool, error) {
+	if !v.state.mayHaveSentinels() {
+		return false, nil
 	}
-	return found, err
+	return v.getEditCache(key.GetObjectKey()).findSentinel(v)
 }
 
 // MayHaveKeyEdits reports false if the object of key has no key edit.
@@ -91,16 +92,18 @@ func (tx *transaction) storeIfChanged(key object.Key, stored, record *object.Rec
 
 // settleKey derives the effect of an object's key edits and implicit delete marker. It merges the stable edits into the versions, and removes them.
 func (tx *transaction) settleKey(key object.Key) error {
-	return tx.settleChanges(key, keyChanges{needsFullHistory: true})
+	return tx.settleChanges(key, keyChanges{needsFullHistory: true}, nil)
 }
 
 // settleChanges is settleKey for an object that has had only the given changes. It skips the versions that they cannot affect.
-func (tx *transaction) settleChanges(key object.Key, changes keyChanges) error {
-	source := tx.getView()
-	if isUnsettled, err := source.isUnsettled(key); err != nil || !isUnsettled {
+// It empties cache, which may be nil.
+func (tx *transaction) settleChanges(key object.Key, changes keyChanges, cache *keyEditCache) error {
+	source, cached := tx.getView(), tx.getView()
+	cached.editCache = cache
+	if isUnsettled, err := cached.isUnsettled(key); err != nil || !isUnsettled {
 		return err
 	}
-	edits, legacySnapshots, err := source.listKeyEdits(key)
+	edits, legacySnapshots, err := cached.getEditCache(key).takeKeyEdits(source)
 	if err == nil {
 		edits, err = source.addPendingRevocations(key, edits)
 	}

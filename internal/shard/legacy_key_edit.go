@@ -60,20 +60,18 @@ func (v view) applyLegacyKeyEdits(key object.Key, version *object.Record) error 
 	}
 	key = key.GetObjectKey()
 	cache := v.getEditCache(key)
-	if cache.lacksLegacyEdits {
-		return nil
-	}
-	sentinel := makeRecordKey(makeKeyEditSentinel(key))
-	if _, found, err := v.rows.Get(sentinel); err != nil || !found {
+	if found, err := cache.findSentinel(v); err != nil || !found {
 		return err
 	}
-	edited, rowCount := *version, 0
-	err := scanValues(v.rows, sentinel, makeRecordKey(makeFollowingKey(key.MakeKeyEditKey(object.Version{}))), func(rowKey []byte, edit *storedRecord) bool {
+	if _, err := cache.listReportedEdits(v); err != nil || !cache.hasLegacyEdits {
+		return err
+	}
+	edited := *version
+	err := scanValues(v.rows, makeRecordKey(makeKeyEditSentinel(key)), makeRecordKey(makeFollowingKey(key.MakeKeyEditKey(object.Version{}))), func(rowKey []byte, edit *storedRecord) bool {
 		edited = applyLegacyKeyEdit(edited, decodeRecordKey(rowKey).GetVersion(), edit.Record)
-		rowCount++
 		return true
 	})
-	*version, cache.lacksLegacyEdits = edited, err == nil && rowCount == 1 // The first row is the sentinel.
+	*version = edited
 	return err
 }
 

@@ -216,7 +216,7 @@ func (m *Merge) apply(tx *transaction) (any, error) {
 			outcomes[index], err = m.mergeOffer(tx, &m.Offers[index], body)
 		}
 		if err == nil {
-			err = tx.settleChanges(m.Offers[index].Key.GetObjectKey(), tx.buffers.keyChanges)
+			err = tx.settleChanges(m.Offers[index].Key.GetObjectKey(), tx.buffers.keyChanges, &tx.buffers.editCache)
 		}
 		if err == nil {
 			err = m.storeOfferCeiling(tx, index, outcomes[index])

@@ -114,7 +114,7 @@ func (m *Merge) planUnit(s *Shard, source cursorSource, unit Unit) ([]OfferEffec
 	if len(plan.offers) == 0 {
 		return plan.effects, nil
 	}
-	if missing < 0 && unit.Floor == (object.Key{}) {
+	if missing < 0 && (unit.Floor == object.Key{} || plan.hidesUnreadVersions(unit.Floor.GetVersionID())) {
 		if hasPending, err := source.mayHavePending(plan.offers[0].Key); !hasPending {
 			return plan.effects, err
 		}
@@ -172,6 +172,25 @@ func (m *Merge) planUnit(s *Shard, source cursorSource, unit Unit) ([]OfferEffec
 		plan.deferKeyEdits(OutcomeNeedEditTarget, false)
 	}
 	return plan.effects, nil
+}
+
+// hidesUnreadVersions reports true if the rows beneath floor can neither be current nor the target of a key edit that follows a change in the plan.
+// That holds if no key edit is offered, and a version at or above floor survives, of the same epoch as every change or an earlier one.
+func (p *unitPlan) hidesUnreadVersions(floor object.VersionID) bool {
+	earliestSurvivor, earliestChange := object.HighestVersion, object.HighestVersion
+	for index := range p.offers {
+		merged := &p.merged[index]
+		if !p.offers[index].Key.IsObjectOrVersion() {
+			return false
+		}
+		if merged.IsVisible() && merged.GetPosition().Compare(floor) >= 0 {
+			earliestSurvivor = object.MinVersion(earliestSurvivor, merged.Content.Version)
+		}
+		if p.changesContent(index) {
+			earliestChange = object.MinVersion(earliestChange, merged.Content.Version)
+		}
+	}
+	return earliestSurvivor != object.HighestVersion && earliestSurvivor.Epoch <= earliestChange.Epoch
 }
 
 // movesCurrent reports whether the offer adds a version above the present one, or changes that.
@@ -313,6 +332,9 @@ func (m *Merge) mergeUnit(tx *transaction, unit Unit, outcomes []Outcome) error 
 		return err
 	}
 	tx.buffers.editCache = newKeyEditCache(offers)
+	areIndependent := !slices.ContainsFunc(offers, func(offer Offer) bool { // No offer then changes how another one is evaluated.
+		return !offer.Key.IsVersion() || offer.Record.GetLatestVersion().Epoch > tx.state.Version.Epoch
+	})
 	for _, isVersion := range [...]bool{false, true} { // Key edits come first.
 		for index := range offers {
 			switch {
@@ -322,6 +344,8 @@ func (m *Merge) mergeUnit(tx *transaction, unit Unit, outcomes []Outcome) error 
 				if err := m.mergeInheritedRegisters(tx, &offers[index]); err != nil {
 					return err
 				}
+			case effects[index].Changed == 0 && areIndependent:
+				outcomes[index] = effects[index].Outcome
 			default:
 				if outcomes[index], err = m.mergeOffer(tx, &offers[index], bodies[index]); err != nil {
 					return err
@@ -332,7 +356,7 @@ func (m *Merge) mergeUnit(tx *transaction, unit Unit, outcomes []Outcome) error 
 	if err := m.storePending(tx, unit, effects); err != nil {
 		return err
 	}
-	if err := tx.settleChanges(offers[0].Key.GetObjectKey(), tx.buffers.keyChanges); err != nil {
+	if err := tx.settleChanges(offers[0].Key.GetObjectKey(), tx.buffers.keyChanges, &tx.buffers.editCache); err != nil {
 		return err
 	}
 	if err := tx.recordRemovedCurrent(removed); err != nil {

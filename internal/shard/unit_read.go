@@ -48,6 +48,9 @@ type UnitQuery struct {
 	StartVersion object.Version
 	// IsWhole says that Offers are the whole unit, so that no row is read. See DirtyObject.IsWholeUnit.
 	IsWhole bool
+	// AttachedSize, unless zero, is the size up to which the caller attaches the body of the highest version. If the peer
+	// can then merge that at once, the unit ends before the next version that is neither due nor shipped, which has its own dirty entry.
+	AttachedSize int64
 }
 
 type unitReader struct {
@@ -209,9 +212,22 @@ func (r *unitReader) addNewHighestVersion(source cursorSource) error {
 	return err
 }
 
-// addRecord offers record unless the peer or the unit has it. It returns the size that it adds.
+// mayEndAt reports whether the unit needs no version beneath head, the highest visible one. See UnitQuery.AttachedSize.
+func (r *unitReader) mayEndAt(head *object.Record) bool {
+	content := &head.Content
+	return r.AttachedSize > 0 && content.Size <= r.AttachedSize && content.IsInline() && content.Source == nil && r.Pinned == object.Key{} &&
+		!slices.ContainsFunc(r.offers, func(offer Offer) bool { return !offer.Key.IsVersion() })
+}
+
+// isLacking reports whether neither the peer nor the due offers have record, and the unit does not omit it.
+func (r *unitReader) isLacking(key object.Key, record *object.Record) bool {
+	isWithheld := record.Content.Version.After(r.cut) || key == r.Pinned && record.Content.Deleted && !r.hasKeyEditAfterPinned()
+	return record.GetLatestVersion().After(r.Shipped) && !isWithheld && !r.isDue(key)
+}
+
+// addRecord offers record if it is lacking. It returns the size that it adds.
 func (r *unitReader) addRecord(key object.Key, record *object.Record) (size int) {
-	if !record.GetLatestVersion().After(r.Shipped) || record.Content.Version.After(r.cut) || key == r.Pinned && record.Content.Deleted && !r.hasKeyEditAfterPinned() || r.isDue(key) {
+	if !r.isLacking(key, record) {
 		return 0
 	}
 	r.offers = append(r.offers, Offer{Key: key, Record: *record})
@@ -234,13 +250,21 @@ func (r *unitReader) addRange(first, end object.Key, rowLimit int) (last object.
 	}
 	defer func() { err = errors.Join(err, iterator.close()) }()
 	rowCount, size := 0, 0
+	var hasHead, endsEarly bool
 	for isValid := iterator.rows.First(); isValid; {
 		if rowCount >= rowLimit || size >= maxUnitSize {
 			return last, nil
 		}
 		var stored storedRecord
+		previous := last
 		if last, err = iterator.decodeCurrent(&stored); err != nil {
 			return last, err
+		}
+		if endsEarly && r.isLacking(last, &stored.Record) {
+			return previous, nil
+		}
+		if !hasHead && last.IsVersion() && stored.Record.IsVisible() {
+			hasHead, endsEarly = true, r.mayEndAt(&stored.Record)
 		}
 		if edit, isKeyEdit := last.ParseKeyEdit(); isKeyEdit && r.isKnownToPeer(edit) {
 			edit.Version.Sequence = 0 // The same holds for the earlier edits of its epoch, which follow it.

@@ -120,8 +120,7 @@ func (p *unitPlan) findKnownTarget(source view, floor object.VersionID, edit obj
 		isRemoved[p.offers[index].Key] = !merged.IsVisible()
 	}
 	key := p.offers[0].Key.GetObjectKey()
-	first, end := key.MakeVersionKey(object.VersionID{Version: edit}), key.MakeVersionKey(object.CurrentVersionID)
-	err = scanValues(source.rows, makeRecordKey(first), makeRecordKey(end), func(rowKey []byte, stored *storedRecord) bool {
+	err = source.scanStoredVersions(key, object.VersionID{Version: edit}, func(rowKey []byte, stored *storedRecord) bool {
 		if stored.Record.IsVisible() && edit.After(stored.Record.Content.Version) && !isRemoved[decodeRecordKey(rowKey)] {
 			target = stored.Record.GetPosition()
 		}

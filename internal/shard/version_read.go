@@ -139,9 +139,21 @@ func (s *Shard) scanNamedVersions(source cursorSource, key object.Key, visit fun
 	if !summary.hasHead() {
 		return nil
 	}
-	var head recordRow
-	if err := head.load(source.view, key.MakeVersionKey(summary.head)); err != nil || head.Record.IsVisible() && !visit(&head.Record) || summary.rowCount == 1 {
-		return err
+	isListed, positions := summary.rowCount == uint64(summary.recentCount), []object.VersionID{summary.head}
+	for _, recent := range summary.listRecent() {
+		if isListed && recent.id.Compare(summary.head) < 0 {
+			positions = append(positions, recent.id)
+		}
+	}
+	slices.SortFunc(positions, func(x, y object.VersionID) int { return y.Compare(x) })
+	var row recordRow
+	for _, position := range positions {
+		if err := row.load(source.view, key.MakeVersionKey(position)); err != nil || row.Record.IsVisible() && !visit(&row.Record) {
+			return err
+		}
+	}
+	if isListed {
+		return nil
 	}
 	return s.scanVersionRows(source, key, summary.head, visit)
 }

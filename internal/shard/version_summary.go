@@ -48,26 +48,19 @@ func (s *versionSummary) listRecent() []summarizedRow { return s.recent[:s.recen
 
 func (s *versionSummary) hasHead() bool { return s.head != object.VersionID{} }
 
-// removeRecent removes the rows for which isRemoved holds from recent.
-func (s *versionSummary) removeRecent(isRemoved func(summarizedRow) bool) {
-	s.recentCount = len(slices.DeleteFunc(s.listRecent(), isRemoved))
+func (s *versionSummary) removeRecent(id object.VersionID) {
+	s.recentCount = len(slices.DeleteFunc(s.listRecent(), func(row summarizedRow) bool { return row.id == id }))
 }
 
 // recordWrite accounts for record, which is stored in the row of version id. It never lowers the head.
-func (s *versionSummary) recordWrite(id object.VersionID, record *object.Record, stable object.Version) {
+func (s *versionSummary) recordWrite(id object.VersionID, record *object.Record) {
 	if record.IsVisible() && id.Compare(s.head) > 0 {
 		s.head = id
 	}
 	if id.Compare(s.highest) > 0 {
 		s.highest = id
 	}
-	s.removeRecent(func(row summarizedRow) bool {
-		if row.id != id && !row.latest.After(stable) { // No unit needs it.
-			s.latestOfOthers = object.MaxVersion(s.latestOfOthers, row.latest)
-			return true
-		}
-		return row.id == id
-	})
+	s.removeRecent(id)
 	added := summarizedRow{id: id, latest: record.GetLatestVersion()}
 	if s.recentCount < maxRecentRowCount {
 		s.recent[s.recentCount] = added
@@ -178,13 +171,13 @@ func (tx *transaction) updateSummary(row *recordRow, stored *object.Record) erro
 	row.exists = stored != nil
 	hasOtherRows := summary.rowCount > 1
 	if stored != nil {
-		summary.recordWrite(id, stored, tx.state.Stable)
+		summary.recordWrite(id, stored)
 	} else if !hasOtherRows {
 		tx.batch.Delete(rowKey)
 		return nil
 	} else {
 		summary.rowCount--
-		summary.removeRecent(func(recent summarizedRow) bool { return recent.id == id })
+		summary.removeRecent(id)
 	}
 	if id == summary.head && (stored == nil || !stored.IsVisible()) {
 		if summary.head = (object.VersionID{}); hasOtherRows {

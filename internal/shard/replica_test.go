@@ -38,6 +38,13 @@ type testReplica struct {
 }
 
 func newTestReplica(t testingT, cluster topology.Site) *testReplica {
+	replica := newUnsummarizedReplica(t, cluster)
+	replica.summarizeVersions()
+	return replica
+}
+
+// newUnsummarizedReplica returns a replica as it is before release.VersionSettledKeys.
+func newUnsummarizedReplica(t testingT, cluster topology.Site) *testReplica {
 	fileSystem, onFatal := vfs.NewMem(), func(err error) { panic(err) }
 	log, err := segmentlog.Open(segmentlog.Options{FS: fileSystem, Directory: "log", OnFatal: onFatal, CacheBytes: 1 << 20})
 	require.NoError(t, err)
@@ -55,7 +62,6 @@ func newTestReplica(t testingT, cluster topology.Site) *testReplica {
 		}
 	})
 	replica.run(&AdvanceEpoch{Epoch: 1})
-	replica.summarizeVersions()
 	return replica
 }
 

@@ -47,6 +47,7 @@ type Shard struct {
 	deferredFloors [PriorityCount]atomic.Uint64
 	emptyRanges    emptyRanges
 	feeds          feedSet
+	hiddenRanges   emptyRanges // See version_hidden.go.
 	watches        contentWatches
 	backlogSummary atomic.Pointer[object.BacklogSummary] // Not replicated.
 	// evictionPausedAt is the time of the last PauseEviction. It is not replicated.
@@ -83,6 +84,7 @@ func (s *Shard) Load(table *rowstore.Table) error {
 		return err
 	}
 	s.emptyRanges.discardAll()
+	s.hiddenRanges.discardAll()
 	s.backlogSummary.Store(nil)
 	if err := errors.Join(s.loadFences(), s.loadFeeds()); err != nil {
 		return err
@@ -126,6 +128,7 @@ func (s *Shard) Publish() {
 	s.applySequence.Store((s.applySequence.Load() | 1) + 1)
 	s.emptyRanges.markCommitted()
 	s.publishFeeds()
+	s.hiddenRanges.markCommitted()
 }
 
 // GetEpoch returns the highest epoch that the shard has logged.

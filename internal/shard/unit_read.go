@@ -212,11 +212,13 @@ func (r *unitReader) addNewHighestVersion(source cursorSource) error {
 	return err
 }
 
-// mayEndAt reports whether the unit needs no version beneath head, the highest visible one. See UnitQuery.AttachedSize.
+// mayEndAt reports whether the unit needs no version beneath head, the highest upload or delete marker. See UnitQuery.AttachedSize.
 func (r *unitReader) mayEndAt(head *object.Record) bool {
+	isOwnKeyEdit := func(offer Offer) bool { // The peer may need lower versions to find its target.
+		return !offer.Key.IsObjectOrVersion() && r.shard.ownsEpoch(offer.Record.Content.Version.Epoch)
+	}
 	content := &head.Content
-	return r.AttachedSize > 0 && content.Size <= r.AttachedSize && content.IsInline() && content.Source == nil && r.Pinned == object.Key{} &&
-		!slices.ContainsFunc(r.offers, func(offer Offer) bool { return !offer.Key.IsVersion() })
+	return r.AttachedSize > 0 && content.Size <= r.AttachedSize && content.IsInline() && r.Pinned == object.Key{} && !slices.ContainsFunc(r.offers, isOwnKeyEdit)
 }
 
 // isLacking reports whether neither the peer nor the due offers have record, and the unit does not omit it.
@@ -263,7 +265,7 @@ func (r *unitReader) addRange(first, end object.Key, rowLimit int) (last object.
 		if endsEarly && r.isLacking(last, &stored.Record) {
 			return previous, nil
 		}
-		if !hasHead && last.IsVersion() && stored.Record.IsVisible() {
+		if !hasHead && last.IsVersion() && stored.Record.IsVisible() && stored.Record.Content.Source == nil {
 			hasHead, endsEarly = true, r.mayEndAt(&stored.Record)
 		}
 		if edit, isKeyEdit := last.ParseKeyEdit(); isKeyEdit && r.isKnownToPeer(edit) {

@@ -184,6 +184,10 @@ type VersionCursor struct {
 	null, named versionSource
 	startName   string // Of the last Seek. The cursor never stops there, so a resumed listing advances.
 	release     func()
+
+	hiddenCount int // The keys that SkipHiddenKeys has read.
+	// These relate the rows to Shard.hiddenRanges, as those of cursorSource do.
+	hiddenCreationCount, hiddenAdditionCount uint64
 }
 
 // versionSource is a Cursor over the null versions or over the others.
@@ -219,11 +223,13 @@ func (s *versionSource) precedes(other *versionSource) bool {
 
 // NewVersionCursor returns an unpositioned cursor over the objects of prefix.Bucket whose names start with prefix.Name.
 func (s *Shard) NewVersionCursor(prefix object.Key) (*VersionCursor, error) {
+	c := &VersionCursor{hiddenCreationCount: s.hiddenRanges.getCommittedCount(), hiddenAdditionCount: s.hiddenRanges.getAdditionCount()}
 	source, release, err := s.openSnapshot()
 	if err != nil {
 		return nil, err
 	}
-	c, versionPrefix := &VersionCursor{release: release}, prefix.MakeVersionPrefix()
+	c.release = release
+	versionPrefix := prefix.MakeVersionPrefix()
 	if c.null.Cursor, err = s.openCursor(source, prefix, makePrefixEnd(prefix)); err == nil {
 		c.named.Cursor, err = s.openCursor(source, versionPrefix, makePrefixEnd(versionPrefix))
 	}

@@ -17,9 +17,8 @@ const (
 
 // versionCursor iterates over CurrentVersions or AllVersions.
 type versionCursor struct {
-	versions    *shard.VersionCursor
-	query       *ListQuery
-	markerCount int // The delete markers that CurrentVersions has skipped.
+	versions *shard.VersionCursor
+	query    *ListQuery
 }
 
 func (c *versionCursor) seek(name string) *ListEntry {
@@ -45,12 +44,12 @@ func (c *versionCursor) next() *ListEntry {
 func (c *versionCursor) close() error { return c.versions.Close() }
 
 func (c *versionCursor) isAtHiddenKey() bool {
-	return c.query.Versions == CurrentVersions && c.versions.Record != nil && !c.versions.Record.HasContent()
+	return c.query.Versions == CurrentVersions && c.versions.IsAtHiddenKey()
 }
 
 func (c *versionCursor) makeEntry(isValid bool) *ListEntry {
-	for ; isValid && c.isAtHiddenKey() && c.markerCount < shard.MaxSkippedRecords; c.markerCount++ {
-		isValid = c.versions.NextKey()
+	if isValid && c.isAtHiddenKey() {
+		isValid = c.versions.SkipHiddenKeys()
 	}
 	if !isValid {
 		return nil

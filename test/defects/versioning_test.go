@@ -81,7 +81,7 @@ func TestUnitTestsCatchDefectsOfVersioning(t *testing.T) {
 			"internal/shard/unit_merge.go", "case movesCurrent && isCurrentMissing:", "case false && isCurrentMissing:",
 		}, "./internal/replication", "TestDeleteOfAVersionWaitsForItsSuccessor", "the standby regressed"},
 		"a pull keeps a version that the peer has deleted": {patch{
-			"internal/shard/unit_read.go", "if !record.GetLatestVersion().After(r.Shipped) ||", "if record.Content.Deleted || !record.GetLatestVersion().After(r.Shipped) ||",
+			"internal/shard/unit_read.go", "return record.GetLatestVersion().After(r.Shipped) &&", "return !record.Content.Deleted && record.GetLatestVersion().After(r.Shipped) &&",
 		}, "./internal/replication", "TestReadPullsTheCurrentVersion", "expected"},
 	} {
 		t.Run(name, func(t *testing.T) {

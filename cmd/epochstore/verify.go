@@ -26,6 +26,9 @@ status 0 only if every earlier change is in both clusters. Progress goes to stan
 An object of which one cluster has no record is "missing". It may have been
 deleted there, so --repair copies it only from a cluster named in --restore-from.
 
+--quick takes seconds in a store of any size. It compares a digest that each shard
+updates with every write, and reads the records only of the shards that differ.
+
 --bodies also reads every body in both clusters, repairs the corrupt ones, and
 names the objects that a cluster cannot read.`,
 		Args: cobra.NoArgs,
@@ -34,6 +37,7 @@ names the objects that a cluster cannot read.`,
 	asJSON := command.Flags().Bool("json", false, "print JSON")
 	command.Flags().BoolVar(&options.Repair, "repair", false, "ship each diverged record from the cluster that has the higher version")
 	command.Flags().BoolVar(&options.Bodies, "bodies", false, "also read and repair every body; exit 0 only if all are readable and no fragment file is absent")
+	command.Flags().BoolVar(&options.IsQuick, "quick", false, "compare each shard's digest, and read its records only if that differs")
 	sources := command.Flags().StringSlice("restore-from", nil, "with --repair, also copy the objects that only this `cluster` has (a, b or a,b)")
 	command.Flags().DurationVar(&options.ShippingTimeout, "wait", admin.DefaultShippingTimeout, "how long to wait for earlier changes to be shipped")
 	setAdminRunner(command, func(command *cobra.Command, client *admin.Client, _ []string) error {
@@ -97,6 +101,9 @@ func formatVerifyResult(result *admin.VerifyResult) string {
 	}
 	fmt.Fprintf(&text, "Compared %d shards: %s objects in a, %s in b.\n", result.ShardCount,
 		humanize.Comma(result.Objects[topology.ClusterA]), humanize.Comma(result.Objects[topology.ClusterB]))
+	if skippedCount := result.ShardCount - result.ScannedShardCount; skippedCount > 0 {
+		fmt.Fprintf(&text, "The records of %d shards were not scanned.\n", skippedCount)
+	}
 	if result.UnshippedShardCount > 0 {
 		fmt.Fprintf(&text, "%d shards have not shipped all earlier changes.\n", result.UnshippedShardCount)
 	}

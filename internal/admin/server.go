@@ -92,6 +92,7 @@ func NewServer(options ServerOptions) *Server {
 	handleShard(s, methodListRange, func(ctx context.Context, led ledShard, request listRequest) ([]recordSummary, error) {
 		return listRange(ctx, led, request)
 	})
+	s.handleRecordings()
 	handleShard(s, methodReadUsage, readUsagePage)
 	handleShard(s, methodRepairKey, func(ctx context.Context, led ledShard, key object.Key) (struct{}, error) {
 		return struct{}{}, options.Replication.Repair(ctx, led.id, key)

@@ -34,6 +34,8 @@ type VerifyOptions struct {
 	ShippingTimeout time.Duration
 	// Bodies also reads every body, and repairs the corrupt ones.
 	Bodies bool
+	// IsQuick skips the scan of each shard whose maintained digests agree.
+	IsQuick bool
 	// Repair ships each diverged record from the cluster that has the higher version.
 	Repair bool
 	// RestoreFrom lists the clusters from which Repair also copies an object of
@@ -55,12 +57,14 @@ type VerifyProgress struct {
 type VerifyResult struct {
 	// Agree is set if the clusters hold the same objects, apart from changes made
 	// after the verification began and differences that were repaired.
-	Agree           bool                    `json:"agree"`
-	ShardCount      int                     `json:"shard_count"`
-	Objects         map[topology.Site]int64 `json:"objects"` // Unequal only through unrepaired differences.
-	DifferenceCount int64                   `json:"difference_count"`
-	RepairedCount   int64                   `json:"repaired_count"`
-	Differences     []Difference            `json:"differences"` // At most MaxListedDifferences.
+	Agree      bool `json:"agree"`
+	ShardCount int  `json:"shard_count"`
+	// ScannedShardCount is below ShardCount only with VerifyOptions.IsQuick.
+	ScannedShardCount int                     `json:"scanned_shard_count"`
+	Objects           map[topology.Site]int64 `json:"objects"` // Unequal only through unrepaired differences.
+	DifferenceCount   int64                   `json:"difference_count"`
+	RepairedCount     int64                   `json:"repaired_count"`
+	Differences       []Difference            `json:"differences"` // At most MaxListedDifferences.
 	// UnshippedShardCount counts the shards of both clusters that had not shipped their earlier changes
 	// within ShippingTimeout. Differences omits such a change if a later write has replaced it.
 	UnshippedShardCount int         `json:"unshipped_shard_count"`
@@ -89,6 +93,7 @@ func (c *Client) Verify(ctx context.Context, options VerifyOptions) (*VerifyResu
 	if shipped.countUnshippedShards(started) == 0 {
 		c.waitForDrainRecord(ctx, shipped)
 	}
+	options.IsQuick = options.IsQuick && shipped.deployment.ClusterVersion >= release.VersionSettledKeys
 	buckets, err := c.fetchBucketNames(ctx, shipped)
 	if err != nil {
 		return nil, err

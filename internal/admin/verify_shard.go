@@ -20,6 +20,11 @@ type shardComparison struct {
 }
 
 func (s *shardComparison) compareShard(ctx context.Context) error {
+	if s.options.IsQuick {
+		if isFinished, err := s.compareDigests(ctx); isFinished || err != nil {
+			return err
+		}
+	}
 	for from := new(object.Key); from != nil; {
 		keys, digests, err := s.digestCommonRange(ctx, *from)
 		if err != nil {
@@ -43,7 +48,10 @@ func (s *shardComparison) compareShard(ctx context.Context) error {
 		})
 		from = keys.To
 	}
-	s.updateProgress(func() { s.progress.FinishedShardCount++ })
+	s.updateProgress(func() {
+		s.progress.FinishedShardCount++
+		s.result.ScannedShardCount++
+	})
 	return nil
 }
 

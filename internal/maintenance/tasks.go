@@ -10,7 +10,7 @@ func (w *worker) listTasks() []Task {
 		{"expire held copies", retentionInterval, w.expireHeld},
 		{"evict held copies", retentionInterval, (&heldEvictor{worker: w}).evictIfSpaceIsLow},
 		{"count the usage of buckets", usageInterval, w.countUsage},
-		{"summarize versions", summaryInterval, w.summarizeVersions},
+		{"summarize and digest the records of earlier releases", conversionInterval, w.convertRecords},
 		{"scan for bound edits", boundEditInterval, w.scanBoundEdits},
 		{"apply lifecycle rules", lifecycleInterval, (&lifecycleScanner{worker: w}).expireVersions},
 		{"abort abandoned uploads", uploadInterval, w.abortAbandonedUploads},

@@ -2618,6 +2618,103 @@ func (z *DeleteRetained) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Digest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Sum)
+	o = msgp.AppendInt64(o, z.RecordCount)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Digest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Sum, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sum")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RecordCount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RecordCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Digest) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z DigestRecords) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendInt(o, z.RowLimit)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *DigestRecords) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.RowLimit, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RowLimit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z DigestRecords) Msgsize() (s int) {
+	s = 1 + msgp.IntSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *DirtyEntry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
@@ -11733,8 +11830,8 @@ func (z *sessionResult) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 32
-	o = append(o, 0xdc, 0x0, 0x20)
+	// array header, size 34
+	o = append(o, 0xdc, 0x0, 0x22)
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Version")
@@ -11854,6 +11951,11 @@ func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Feed", "PeerShipped")
 		return
 	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Digest.Sum)
+	o = msgp.AppendInt64(o, z.Digest.RecordCount)
+	o = msgp.AppendBytes(o, z.DigestedBelow)
 	return
 }
 
@@ -12414,6 +12516,64 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0018 uint32
+		zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Digest")
+			return
+		}
+		for zb0018 > 0 {
+			z.Digest.Sum, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Digest", "Sum")
+				return
+			}
+			if zb0018--; zb0018 == 0 {
+				break
+			}
+			z.Digest.RecordCount, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Digest", "RecordCount")
+				return
+			}
+			if zb0018--; zb0018 == 0 {
+				break
+			}
+			for ; zb0018 > 0; zb0018-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0019 uint32
+		zb0019, bts, err = msgp.ReadBytesHeader(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DigestedBelow")
+			return
+		}
+		if zb0019 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if z.DigestedBelow == nil || uint32(cap(z.DigestedBelow)) < zb0019 {
+			z.DigestedBelow = make([]byte, zb0019)
+		} else {
+			z.DigestedBelow = z.DigestedBelow[:zb0019]
+		}
+		if uint32(len(bts)) < zb0019 {
+			err = msgp.ErrShortBytes
+			return
+		}
+		copy(z.DigestedBelow, bts[:zb0019])
+		bts = bts[zb0019:]
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -12444,7 +12604,7 @@ func (z *state) Msgsize() (s int) {
 	for za0004 := range z.BacklogStarts {
 		s += z.BacklogStarts[za0004].Msgsize()
 	}
-	s += 1 + z.Feed.HighestOffered.Msgsize() + z.Feed.PeerShipped.Msgsize()
+	s += 1 + z.Feed.HighestOffered.Msgsize() + z.Feed.PeerShipped.Msgsize() + 1 + msgp.Uint64Size + msgp.Int64Size + msgp.BytesPrefixSize + len(z.DigestedBelow)
 	return
 }
 

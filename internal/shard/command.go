@@ -75,6 +75,7 @@ const (
 
 	kindAcknowledgeEarly  commandKind = 50
 	kindSummarizeVersions commandKind = 57
+	kindDigestRecords     commandKind = 58
 	kindSetFeed           commandKind = 66
 	kindAdvanceFeeds      commandKind = 67
 	kindTrimFeed          commandKind = 68
@@ -120,6 +121,7 @@ func (*DeleteRetained) getKind() commandKind        { return kindDeleteRetained 
 func (*MergePurgeHistory) getKind() commandKind     { return kindMergePurgeHistory }
 func (*AdoptUpload) getKind() commandKind           { return kindAdoptUpload }
 func (*EraseDrainedKeys) getKind() commandKind      { return kindEraseDrainedKeys }
+func (*DigestRecords) getKind() commandKind         { return kindDigestRecords }
 func (*SummarizeVersions) getKind() commandKind     { return kindSummarizeVersions }
 func (*ScanBoundEdits) getKind() commandKind        { return kindScanBoundEdits }
 func (*CommitUncheckedPack) getKind() commandKind   { return kindCommitUncheckedPack }
@@ -166,6 +168,7 @@ var commandConstructors = [...]func() Command{
 	kindMergePurgeHistory:     func() Command { return new(MergePurgeHistory) },
 	kindAdoptUpload:           func() Command { return new(AdoptUpload) },
 	kindEraseDrainedKeys:      func() Command { return new(EraseDrainedKeys) },
+	kindDigestRecords:         func() Command { return new(DigestRecords) },
 	kindSummarizeVersions:     func() Command { return new(SummarizeVersions) },
 	kindScanBoundEdits:        func() Command { return new(ScanBoundEdits) },
 	kindCommitUncheckedPack:   func() Command { return new(CommitUncheckedPack) },

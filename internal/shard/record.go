@@ -29,6 +29,7 @@ type recordRow struct {
 	storedVersion object.Version
 	storedParts   []object.Part
 	storedUsage   BucketUsage
+	storedDigest  Digest
 	body          rowstore.Body
 }
 
@@ -54,9 +55,9 @@ func (r *recordRow) loadStored(reader rowReader, key object.Key) error {
 		r.IsRetained = false // The first storage format lacks it.
 		r.Replaced = nil     // The decoder would overwrite that of the previous row.
 		err = decodeValue(r.rowKey, row, &r.storedRecord)
-		r.storedUsage = measureRecord(&r.Record)
+		r.storedUsage, r.storedDigest = measureRecord(&r.Record), digestRecord(key, &r.Record)
 	} else {
-		r.storedRecord, r.storedUsage = storedRecord{}, BucketUsage{}
+		r.storedRecord, r.storedUsage, r.storedDigest = storedRecord{}, BucketUsage{}, Digest{}
 	}
 	r.storedVersion, r.storedParts = r.Record.Content.Version, r.Record.Content.Parts
 	return err
@@ -117,6 +118,7 @@ func (tx *transaction) replaceRecord(row *recordRow, record *object.Record, body
 	tx.buffers.replacement = storedRecord{Record: *record, DirtyPosition: row.DirtyPosition, IsRetained: row.IsRetained, Replaced: replaced}
 	tx.setRow(row.rowKey, &tx.buffers.replacement, row.body)
 	tx.setUsage(row, measureRecord(record))
+	tx.setDigest(row, digestRecord(row.key, record))
 	if err := tx.updateSummary(row, record); err != nil {
 		return err
 	}
@@ -144,6 +146,7 @@ func (tx *transaction) removeRecord(row *recordRow) error {
 	}
 	tx.batch.Delete(row.rowKey)
 	tx.setUsage(row, BucketUsage{})
+	tx.setDigest(row, Digest{})
 	if err := tx.updateSummary(row, nil); err != nil {
 		return err
 	}

@@ -85,6 +85,8 @@ func formatEpochField(field string, epoch object.Epoch) string {
 func (r *recount) loadState(rows rowReader) error {
 	_, stateError := getValue(rows, stateKey, &r.state)
 	_, summaryError := getValue(rows, prefixSummaryKey, &r.state.prefixes)
+	r.addStored(stateKey, "Digest.Sum", int64(r.state.Digest.Sum))
+	r.addStored(stateKey, "Digest.RecordCount", r.state.Digest.RecordCount)
 	r.addStored(stateKey, "PendingCount", r.state.PendingCount)
 	r.addStored(stateKey, "CeilingCount", r.state.CeilingCount)
 	r.addStored(stateKey, "DeferredCount", int64(r.state.DeferredCount))
@@ -160,6 +162,10 @@ func (r *recount) countRecord(rowKey []byte, stored *storedRecord) {
 	r.countBlobReferences(content.Parts)
 	if key.IsVersion() || (key.IsObject() && r.state.isCounted(rowKey)) {
 		r.countUsage(appendPositionKey(nil, prefixBucketUsage, uint64(key.GetObjectKey().Bucket)), measureRecord(&stored.Record))
+	}
+	if digest := digestRecord(key, &stored.Record); r.state.isDigested(rowKey) {
+		r.addRecomputed(stateKey, "Digest.Sum", int64(digest.Sum))
+		r.addRecomputed(stateKey, "Digest.RecordCount", digest.RecordCount)
 	}
 	if stored.IsRetained {
 		r.sharedBodies[string(makeRetainedKey(key, content.Version))] = true

@@ -40,6 +40,7 @@ type testReplica struct {
 func newTestReplica(t testingT, cluster topology.Site) *testReplica {
 	replica := newUnsummarizedReplica(t, cluster)
 	replica.summarizeVersions()
+	replica.run(require.Value(replica.PlanDigest()))
 	return replica
 }
 

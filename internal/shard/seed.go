@@ -25,6 +25,8 @@ type Seed struct {
 	LastSequence uint64
 	// Runs each yield records by name, in ascending order.
 	Runs []iter.Seq2[string, *object.Record]
+
+	digest Digest // Of the records that WriteRuns has written.
 }
 
 // EstimateRowCount implements rowstore.Seed.
@@ -36,7 +38,7 @@ func (s *Seed) WriteRuns(addRow func(key, value []byte) error, endRun func() err
 	var stored storedRecord
 	for _, run := range s.Runs {
 		for name, record := range run {
-			stored.Record = *record
+			stored.Record, s.digest = *record, s.digest.Add(digestRecord(object.Key{Bucket: s.Bucket, Name: name}, record))
 			rowKey, value = appendObjectKey(rowKey[:0], prefixRecord, object.Key{Bucket: s.Bucket, Name: name}), codec.Append(value[:0], &stored)
 			if err := addRow(rowKey, value); err != nil {
 				return err
@@ -69,6 +71,9 @@ func (s *Seed) EditRows(values map[string][]byte) error {
 		stored.Version.Sequence = s.LastSequence
 	}
 	stored.UsageCountedBelow = objectRowsEnd
+	if len(stored.DigestedBelow) > 0 {
+		stored.Digest = s.digest
+	}
 	values[string(stateKey)] = codec.Encode(&stored)
 	if s.RecordCount > 0 {
 		values[string(appendPositionKey(nil, prefixBucketUsage, uint64(s.Bucket)))] = codec.Encode(&BucketUsage{Objects: s.RecordCount})

@@ -48,6 +48,7 @@ type Shard struct {
 	emptyRanges    emptyRanges
 	feeds          feedSet
 	hiddenRanges   emptyRanges // See version_hidden.go.
+	recorders      changeRecorders
 	watches        contentWatches
 	backlogSummary atomic.Pointer[object.BacklogSummary] // Not replicated.
 	// evictionPausedAt is the time of the last PauseEviction. It is not replicated.
@@ -85,6 +86,7 @@ func (s *Shard) Load(table *rowstore.Table) error {
 	}
 	s.emptyRanges.discardAll()
 	s.hiddenRanges.discardAll()
+	s.recorders.stopRecorders(func(*ChangeRecorder) bool { return true })
 	s.backlogSummary.Store(nil)
 	if err := errors.Join(s.loadFences(), s.loadFeeds()); err != nil {
 		return err

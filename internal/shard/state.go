@@ -66,6 +66,9 @@ type state struct {
 	BacklogStarts       []object.Version       // See recordBacklogStart. It is replaced, never modified.
 	Feed                feedClock
 
+	Digest        Digest
+	DigestedBelow []byte // Digest covers the records below this row key. It is replaced, never modified.
+
 	prefixes prefixSummary `msg:"-"` // It rarely changes, so it has a row of its own.
 }
 

@@ -75,7 +75,7 @@ func TestSummaryIsDeletedWithTheLastRowOfItsObject(t *testing.T) {
 	}
 }
 
-func TestVersionsAreSummarizedBetweenWrites(t *testing.T) {
+func TestVersionsAreSummarizedAndDigestedBetweenWrites(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		replica := newUnsummarizedReplica(t, topology.ClusterA)
 		var versions []object.Key
@@ -100,6 +100,7 @@ func TestVersionsAreSummarizedBetweenWrites(t *testing.T) {
 		}
 		for step := 0; step < 10 || require.Value(replica.PlanSummaries()) != nil; step++ {
 			replica.run(&SummarizeVersions{RowLimit: 2})
+			replica.run(&DigestRecords{RowLimit: 2})
 			runWrite()
 			replica.reload()
 			replica.checkCurrentVersions()

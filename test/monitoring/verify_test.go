@@ -58,6 +58,11 @@ func TestVerifyFindsAndRepairsDivergenceUnderLoad(t *testing.T) {
 	for range 5 {
 		f.RunCommand("verify", "--wait=1m")
 	}
+	f.WaitUntil("the digests agree under load", func() bool {
+		result, err := runJSON[admin.VerifyResult](f, "verify", "--quick", "--wait=1m")
+		f.RequireNoError(err)
+		return result.ScannedShardCount == 0 && result.Objects[clusterB] > 0
+	})
 
 	// Epoch 1 is drained, so both clusters must have all of its versions.
 	lost := object.Version{Epoch: 1, Sequence: 1000}
@@ -67,14 +72,16 @@ func TestVerifyFindsAndRepairsDivergenceUnderLoad(t *testing.T) {
 	f.mergeRecord(clusterB, "only in b", empty)
 	f.mergeRecord(clusterB, "key0", object.Record{Tags: object.Tags{Version: lost, Values: []object.Pair{{Name: "label", Value: "lost"}}}})
 
-	output, err := f.TryCommand("verify", "--wait=1m")
-	if err == nil {
-		t.Error("verify succeeded on diverged clusters")
+	for _, mode := range []string{"--quick=false", "--quick"} {
+		output, err := f.TryCommand("verify", "--wait=1m", mode)
+		if err == nil {
+			t.Errorf("verify %s succeeded on diverged clusters", mode)
+		}
+		f.requireContains(output,
+			"diverged 1.1,1.1,1.1,1.1 1.1,1.1,1.1000,1.1 tags photos/key0",
+			`absent content,headers,tags,acl "photos/only in a\n"`,
+			"missing absent 1.1000,1.1000,1.1000,1.1000 content,headers,tags,acl photos/only in b")
 	}
-	f.requireContains(output,
-		"diverged 1.1,1.1,1.1,1.1 1.1,1.1,1.1000,1.1 tags photos/key0",
-		`absent content,headers,tags,acl "photos/only in a\n"`,
-		"missing absent 1.1000,1.1000,1.1000,1.1000 content,headers,tags,acl photos/only in b")
 
 	// Each step repairs one key: an object that one cluster has is copied only on request.
 	for index, flags := range [][]string{nil, {"--restore-from=a"}, {"--restore-from=b"}} {
@@ -109,4 +116,7 @@ func TestVerifyFailsWhileAnUnshippedKeyIsRewritten(t *testing.T) {
 		t.Error("verify succeeded although cluster b has no version of key0")
 	}
 	f.requireContains(output, "1 shards have not shipped")
+	if output, err := f.TryCommand("verify", "--wait=1s", "--quick"); err == nil {
+		t.Errorf("verify --quick succeeded although cluster b has no version of key0:\n%s", output)
+	}
 }

@@ -30,7 +30,7 @@ type Seed interface {
 	EstimateRowCount() int64
 	// WriteRuns passes rows to addRow, and calls endRun before a key that is below the previous one. No key may repeat or exist.
 	WriteRuns(addRow func(key, value []byte) error, endRun func() error) error
-	// EditRows may change the table's earlier rows, which it gets by key.
+	// EditRows may change the table's earlier rows, which it gets by key. It follows WriteRuns.
 	EditRows(values map[string][]byte) error
 }
 
@@ -76,7 +76,7 @@ func seedTree(ctx context.Context, staging, active *writeback.Tree, seed Seed) e
 	if isTooLarge {
 		return errors.New("a table to seed is in use, expected one with few rows and no body")
 	}
-	if err := cmp.Or(err, seed.EditRows(values)); err != nil {
+	if err != nil {
 		return err
 	}
 	loader, err := staging.NewLoader(ctx, seed.EstimateRowCount())
@@ -92,6 +92,9 @@ func seedTree(ctx context.Context, staging, active *writeback.Tree, seed Seed) e
 		return cmp.Or(ctx.Err(), loader.Commit())
 	}, loader.Commit)
 	if err := errors.Join(err, loader.Commit(), loader.Close()); err != nil {
+		return err
+	}
+	if err := seed.EditRows(values); err != nil {
 		return err
 	}
 	batch := staging.NewBatch()

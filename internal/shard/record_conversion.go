@@ -10,8 +10,8 @@ import (
 
 //msgp:vartuple SummarizeVersions
 
-// maxSummarizeLength is the number of rows in one SummarizeVersions. It limits how long the command delays a user's write.
-const maxSummarizeLength = 256
+// maxConversionLength is the number of rows in one SummarizeVersions or DigestRecords. It limits how long the command delays a user's write.
+const maxConversionLength = 512
 
 // The row keys that bound the records of object.NamespaceVersions.
 var (
@@ -30,32 +30,36 @@ func (*SummarizeVersions) GetClusterVersion() release.ClusterVersion {
 	return release.VersionSettledKeys
 }
 
-func (c *SummarizeVersions) apply(tx *transaction) (_ any, err error) {
-	if tx.state.hasSummaries() {
-		return nil, nil
-	}
-	rows, err := tx.batch.NewIterator(versionRowsStart, versionRowsEnd)
+func (c *SummarizeVersions) apply(tx *transaction) (any, error) {
+	return nil, tx.convertRecords(&tx.state.VersionsSummarizedBelow, versionRowsStart, c.RowLimit, func(row *recordRow) error {
+		return tx.updateSummary(row, &row.Record)
+	})
+}
+
+// convertRecords advances *position, a row key, over up to rowLimit records between start and versionRowsEnd.
+// It passes each to convert as a row that did not exist, while *position is at the end.
+func (tx *transaction) convertRecords(position *[]byte, start []byte, rowLimit int, convert func(*recordRow) error) (err error) {
+	rows, err := tx.batch.NewIterator(start, versionRowsEnd)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer func() { err = errors.Join(err, rows.Close()) }()
-	start := tx.state.VersionsSummarizedBelow
-	tx.state.VersionsSummarizedBelow = versionRowsEnd
+	start, *position = *position, versionRowsEnd
 	var row recordRow
 	for rowCount, isValid := 0, rows.SeekGE(start); isValid; rowCount, isValid = rowCount+1, rows.Next() {
-		if rowCount >= min(c.RowLimit, maxSummarizeLength) {
-			tx.state.VersionsSummarizedBelow = bytes.Clone(rows.Key())
+		if rowCount >= min(rowLimit, maxConversionLength) {
+			*position = bytes.Clone(rows.Key())
 			break
 		}
 		row.key, row.rowKey, row.exists = decodeRecordKey(rows.Key()), rows.Key(), false
 		if err := decodeValue(row.rowKey, rows.Row(), &row.storedRecord); err != nil {
-			return nil, err
+			return err
 		}
-		if err := tx.updateSummary(&row, &row.Record); err != nil {
-			return nil, err
+		if err := convert(&row); err != nil {
+			return err
 		}
 	}
-	return nil, nil
+	return nil
 }
 
 // PlanSummaries returns the next SummarizeVersions, or nil if every version is summarized.
@@ -63,5 +67,5 @@ func (s *Shard) PlanSummaries() (*SummarizeVersions, error) {
 	if s.published.Load().hasSummaries() {
 		return nil, nil
 	}
-	return &SummarizeVersions{RowLimit: maxSummarizeLength}, nil
+	return &SummarizeVersions{RowLimit: maxConversionLength}, nil
 }

@@ -77,14 +77,20 @@ func (r *run) seedOldObjects(ctx context.Context, bucketName string, objectCount
 
 // verifyOldObjects compares all records of both clusters, because the history has only the keys that the benchmark changed.
 func (f *failback) verifyOldObjects(ctx context.Context) error {
-	f.printProgress("Comparing all records of both clusters.")
 	startedAt := time.Now()
+	quick, err := f.deployment.admin.Verify(ctx, admin.VerifyOptions{IsQuick: true})
+	if err != nil {
+		return err
+	}
+	f.result.QuickVerifySeconds = time.Since(startedAt).Seconds()
+	f.printProgress("The digests were compared in %.1f s, and %d shards needed a scan. Comparing all records of both clusters.", f.result.QuickVerifySeconds, quick.ScannedShardCount)
+	startedAt = time.Now()
 	result, err := f.deployment.admin.Verify(ctx, admin.VerifyOptions{})
 	if err != nil {
 		return err
 	}
 	f.result.VerifySeconds = time.Since(startedAt).Seconds()
-	differenceCount := max(result.DifferenceCount, countIf(!result.Agree))
+	differenceCount := max(result.DifferenceCount, countIf(!result.Agree || !quick.Agree))
 	f.result.ViolationCount += int(differenceCount)
 	f.result.addGate("differences between the clusters", float64(differenceCount), 0)
 	f.printProgress("%s objects on a and %s on b, with %d differences.", formatCount(result.Objects[topology.ClusterA]), formatCount(result.Objects[topology.ClusterB]), differenceCount)

@@ -6,7 +6,9 @@ import (
 	"encoding/xml"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -17,7 +19,7 @@ import (
 )
 
 // listingConcurrency is the number of listings that ListFinalVersions runs at once.
-const listingConcurrency = 16
+const listingConcurrency = 64
 
 // EnableVersioning enables versioning of the bucket through the first node of cluster.
 func (d *Driver) EnableVersioning(cluster topology.Site) error {
@@ -40,13 +42,20 @@ type versionPage struct {
 	} `xml:",any"`
 }
 
-// ListFinalVersions lists the versions of every key that was ever written, on both clusters. Call it when ReadFinalState
-// may be called. The names must be results of GetScatteredKeyName.
-func (d *Driver) ListFinalVersions(ctx context.Context) (*history.FinalVersions, error) {
+// ListFinalVersions lists the versions of every key that was ever written, on both clusters. Call it when ReadFinalState may be called.
+// With hasOldObjects it lists each key alone, and omits a null version beneath the others. Otherwise the names must be results of GetScatteredKeyName.
+func (d *Driver) ListFinalVersions(ctx context.Context, hasOldObjects bool) (*history.FinalVersions, error) {
 	keyCount := len(d.findWrittenRegisters())
 	keys := make(map[string]uint32, keyCount)
 	for key := range uint32(keyCount) {
 		keys[d.options.GetKeyName(key)] = key
+	}
+	prefixes := slices.Collect(maps.Keys(keys))
+	if !hasOldObjects {
+		prefixes = nil
+		for digit := range 16 {
+			prefixes = append(prefixes, fmt.Sprintf("%s%x", scatteredKeyPrefix, digit))
+		}
 	}
 	final := &history.FinalVersions{HashETag: func(body history.Value) history.VersionHash {
 		if body == history.CorruptValue {
@@ -59,10 +68,11 @@ func (d *Driver) ListFinalVersions(ctx context.Context) (*history.FinalVersions,
 	for _, cluster := range topology.Clusters {
 		listed := make([][]history.ListedVersion, keyCount)
 		final.Listed[cluster] = listed
-		for digit := range 16 {
+		for _, prefix := range prefixes {
 			group.Go(func() error {
-				return d.listVersions(ctx, cluster, fmt.Sprintf("%s%x", scatteredKeyPrefix, digit), func(name string, version history.ObjectVersion) {
-					if key, found := keys[name]; found {
+				return d.listVersions(ctx, cluster, prefix, func(name string, version history.ObjectVersion) {
+					isOldObject := hasOldObjects && version.ID == "null" && !version.IsLatest
+					if key, found := keys[name]; found && !isOldObject {
 						id, etag := history.HashVersionText([]byte(version.ID)), history.HashVersionText([]byte(version.ETag))
 						listed[key] = append(listed[key], history.ListedVersion{ID: id, ETag: etag, IsLatest: version.IsLatest})
 					}

@@ -70,7 +70,8 @@ type testBatch struct {
 	commands []multiraft.Command
 }
 
-func newTestNode(b *testing.B) *testNode {
+// openTestNode returns a node with empty shards, or with those of -store-directory.
+func openTestNode(b *testing.B) *testNode {
 	directory, onFatal := cmp.Or(*testDirectory, b.TempDir()), func(err error) { b.Error(err) }
 	n := &testNode{b: b, random: rand.New(rand.NewPCG(1, 0)), body: make([]byte, 1)}
 	var err error
@@ -79,7 +80,11 @@ func newTestNode(b *testing.B) *testNode {
 	n.storeOptions = rowstore.Options{FS: vfs.Default, Directory: filepath.Join(directory, "rows"), Log: n.log, OnFatal: onFatal, MemoryBytes: *testMemoryBytes}
 	n.openStore()
 	b.Cleanup(func() { require.NoError(b, errors.Join(n.store.Close(), n.log.Close())) })
+	return n
+}
 
+func newTestNode(b *testing.B) *testNode {
+	n := openTestNode(b)
 	if n.shards[0].GetEpoch() == 0 {
 		n.fillArchive()
 	}

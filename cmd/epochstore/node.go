@@ -10,6 +10,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/config"
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/placement"
 	"github.com/epochstore/epochstore/internal/operator"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -86,8 +87,14 @@ func newNodeChangeCommand(use, description string, checkArguments cobra.Position
 		if err := errors.Join(addedError, removedError); err != nil {
 			return err
 		}
-		if err := client.ChangeNodes(command.Context(), added, removed); err != nil || *noWait {
+		if err := client.ChangeNodes(command.Context(), added, removed); err != nil {
 			return err
+		}
+		if command.Name() == "add" {
+			warnOfShardShortage(command, client)
+		}
+		if *noWait {
+			return nil
 		}
 		command.PrintErrln("Moving replicas. This continues if the command is interrupted; see: epochstore node list")
 		writtenOffCount, err := client.WaitUntilNodesEvacuated(command.Context(), removed, *writeOff)
@@ -103,6 +110,19 @@ func newNodeChangeCommand(use, description string, checkArguments cobra.Position
 		}
 		return printReport(command.OutOrStdout(), listMembers(configuration), false, formatMembers)
 	})
+}
+
+// warnOfShardShortage prints nothing if the configuration cannot be read, because the nodes have been added.
+func warnOfShardShortage(command *cobra.Command, client *operator.Operator) {
+	configuration, err := client.Refresh(command.Context())
+	if err != nil {
+		return
+	}
+	for _, site := range topology.Clusters {
+		if shortage := placement.DescribeShardShortage(len(configuration.ListStayingNodes(site)), configuration.ShardCount); shortage != "" {
+			command.PrintErrf("Warning: cluster %s has outgrown its shard count. %s They add pack disks, but no write throughput.\n", site, shortage)
+		}
+	}
 }
 
 func parseNodeIDs(names []string) ([]topology.NodeID, error) {

@@ -41,6 +41,14 @@ func (d *diagnoser) checkCluster(site topology.Site) {
 		d.checkReachability(site)
 		d.checkShards(site)
 		d.checkPacks(site)
+		d.checkShardCount(site)
+	}
+}
+
+func (d *diagnoser) checkShardCount(site topology.Site) {
+	staying := slices.DeleteFunc(d.status.listNodes(site), func(node *NodeStatus) bool { return node.IsLeaving })
+	if shortage := placement.DescribeShardShortage(len(staying), d.status.ShardCount); shortage != "" {
+		d.addProblem(problem.TooFewShards, site, "%s", shortage)
 	}
 }
 

@@ -164,6 +164,16 @@ func TestDiagnosis(t *testing.T) {
 	}
 }
 
+func TestClusterWithMoreNodesThanShardsIsReported(t *testing.T) {
+	const expectedDetail = "With 4 nodes and 1 shards, 3 of the nodes lead no shard, and 1 store no replica."
+	reports := newHealthyReportSet()
+	reports.Nodes = append(reports.Nodes, topology.Node{ID: topology.NewNodeID(topology.ClusterB, 3)})
+	reports.reports["b3"] = reports.reports["b2"]
+	if found := reports.buildStatus().Problems; len(found) != 1 || found[0].Kind != problem.TooFewShards || found[0].Site != topology.ClusterB || found[0].Detail != expectedDetail {
+		t.Errorf("the problems are %+v, expected %s in b with %q", found, problem.TooFewShards, expectedDetail)
+	}
+}
+
 func TestUnavailableShardHidesNoPackProblemOfAnother(t *testing.T) {
 	reports := newHealthyReportSet()
 	reports.ShardCount = 2

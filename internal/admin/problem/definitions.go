@@ -46,6 +46,7 @@ const (
 	BucketRevived          Kind = "BucketRevived"
 	BothClustersForced     Kind = "BothClustersForced"
 	DamageFound            Kind = "DamageFound"
+	TooFewShards           Kind = "TooFewShards"
 	PackDiskSlow           Kind = "PackDiskSlow"
 	Evacuating             Kind = "Evacuating"
 	MixedReleases          Kind = "MixedReleases"
@@ -138,6 +139,8 @@ var definitions = []definition{
 		`If cluster {site} was forced last, earlier writes have superseded its later ones. Repeat or restore those that the drain report lists as superseded.`},
 	{DamageFound, Info, 0, "Checksums have failed in cluster {site}",
 		"Damaged data is restored from other copies. Replace the disk if the count keeps rising."},
+	{TooFewShards, Info, 0, "Cluster {site} has outgrown its shard count",
+		"Further nodes add pack disks and gateways, but no write throughput. The shard count is fixed: for more, copy the data to a deployment with more shards."},
 	{PackDiskSlow, Info, 0, "Pack disks of cluster {site} are slow",
 		"New fragments avoid them. Replace a disk that stays slow."},
 	{Evacuating, Info, 0, "Nodes or disks at site {site} are being removed",

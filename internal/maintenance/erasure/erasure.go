@@ -28,6 +28,8 @@ const (
 	retriesPerDeadline = 16
 	// A pass requests checkpoints slowly, because each shortens the time for which an absent follower's entries are kept.
 	checkpointsPerDeadline = 256
+	// All nodes rewrite their indexes at about the same time, so each spreads that work over this share of the deadline.
+	indexRewritesPerDeadline = 16
 
 	checkInterval = 10 * time.Second
 	pollInterval  = 100 * time.Millisecond
@@ -87,8 +89,11 @@ func (s *Service) Close() {
 	s.running.Wait()
 }
 
-// EraseNow runs a pass as fast as users' requests allow.
-func (s *Service) EraseNow(ctx context.Context) error { return s.runPass(ctx, 0) }
+// EraseNow runs a pass as fast as users' requests allow. A periodic pass in progress ends first, at the same speed.
+func (s *Service) EraseNow(ctx context.Context) error {
+	defer s.options.Store.HurryCompactions()()
+	return s.runPass(ctx, 0)
+}
 
 // GetStatus returns the node's current Status.
 func (s *Service) GetStatus() Status {
@@ -142,7 +147,7 @@ func (s *Service) runPass(ctx context.Context, checkpointInterval time.Duration)
 		return err
 	}
 	// The index comes after the log, whose compaction deletes the rows that list the log's bodies by name.
-	if err := errors.Join(store.CompactLog(ctx), store.EraseIndex(ctx), s.options.CheckQuarantine()); err != nil {
+	if err := errors.Join(store.CompactLog(ctx), store.EraseIndex(ctx, s.options.GetDeadline()/indexRewritesPerDeadline), s.options.CheckQuarantine()); err != nil {
 		return err
 	}
 	s.saveProgress(pass)

@@ -47,8 +47,8 @@ func (s *Store) pruneListsWithoutSegment(ctx context.Context) error {
 	return nil
 }
 
-// EraseIndex removes every row that has been deleted or overwritten from the files of the index.
-func (s *Store) EraseIndex(ctx context.Context) error {
+// EraseIndex removes every row that has been deleted or overwritten from the files of the index. It pauses for about maxPauseTotal at most.
+func (s *Store) EraseIndex(ctx context.Context, maxPauseTotal time.Duration) error {
 	for haveEnded := (segmentIndex{s}).WatchSnapshots(); !haveEnded(); {
 		if err := wait.Sleep(ctx, compaction.PollInterval); err != nil {
 			return err
@@ -57,5 +57,8 @@ func (s *Store) EraseIndex(ctx context.Context) error {
 	if space := s.log.GetSpace(); space.AvailableBytes < space.IndexBytes {
 		return fmt.Errorf("rewriting the index needs %d free bytes, and the disk has %d", space.IndexBytes, space.AvailableBytes)
 	}
-	return s.trees.Erase(ctx)
+	return s.trees.Erase(ctx, maxPauseTotal)
 }
+
+// HurryCompactions is writeback.Store.HurryCompactions.
+func (s *Store) HurryCompactions() (end func()) { return s.trees.HurryCompactions() }

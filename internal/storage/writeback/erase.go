@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -18,6 +19,7 @@ const compactionStepBytes = 512 << 20
 
 // Compact merges all levels into the lowest, which frees the space of deleted rows.
 func (s *Store) Compact(ctx context.Context) error {
+	defer s.HurryCompactions()()
 	if err := s.Flush(); err != nil {
 		return err
 	}
@@ -25,8 +27,6 @@ func (s *Store) Compact(ctx context.Context) error {
 }
 
 func (s *Store) compactInSteps(ctx context.Context, stepBytes uint64) error {
-	s.manualCompactionCount.Add(1)
-	defer s.manualCompactionCount.Add(-1)
 	levels, err := s.database.SSTables()
 	if err != nil {
 		return err
@@ -49,9 +49,11 @@ func makeSuccessor(key []byte) []byte { return append(slices.Clip(key), 0) }
 
 // Erase removes from the store's files every key and value that was deleted or overwritten
 // before the call. No snapshot that still shows one of them may be open.
-func (s *Store) Erase(ctx context.Context) error {
-	s.manualCompactionCount.Add(1)
-	defer s.manualCompactionCount.Add(-1)
+//
+// It is paced like any compaction, or faster if its pauses would add up to more than maxPauseTotal.
+func (s *Store) Erase(ctx context.Context, maxPauseTotal time.Duration) error {
+	s.erasurePause.Store(int64(max(maxPauseTotal/time.Duration(s.GetSizeBytes()/writeSize+1), minPause)))
+	defer s.erasurePause.Store(0)
 	if err := s.Flush(); err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package writeback
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -51,7 +52,7 @@ func TestEraseLeavesNoDeletedKeyOrValueInAnyFile(t *testing.T) {
 			for _, snapshot := range snapshots {
 				snapshot.Close()
 			}
-			require.NoError(t, store.Erase(t.Context()))
+			require.NoError(t, store.Erase(t.Context(), 0))
 
 			if actual := readAll(t, tree); !maps.Equal(actual, rows) {
 				t.Fatalf("seed %d: the rows are %v, expected %v", seed, actual, rows)
@@ -81,9 +82,40 @@ func TestEraseEndsAfterCrashDuringManifestRotation(t *testing.T) {
 		defer store.Close()
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 		defer cancel()
-		require.NoError(t, store.Erase(ctx))
+		require.NoError(t, store.Erase(ctx, 0))
 		if _, err := disk.Stat(path); err == nil {
 			t.Errorf("%s remains after Erase", path)
 		}
 	})
+}
+
+func TestEraseIsPacedWithinItsLimitUnlessHurried(t *testing.T) {
+	const writeCount = 64
+	for name, test := range map[string]struct {
+		maxPauseTotal, expectedPause time.Duration
+		isHurried                    bool
+	}{
+		"a distant deadline": {time.Hour, maxCompactionPause, false},
+		"a near deadline":    {writeCount * 4 * time.Millisecond, 4 * time.Millisecond, false},
+		"an operator":        {time.Hour, minPause, true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			store, random, value := openStore(t, vfs.NewMem()), rand.NewChaCha8([32]byte{}), make([]byte, writeSize/8)
+			defer store.Close()
+			batch := store.OpenTree(1).NewBatch()
+			for number := range writeCount * 8 {
+				_, _ = random.Read(value)
+				batch.Set(fmt.Append(nil, number), value)
+			}
+			require.NoError(t, errors.Join(batch.Commit(), store.Flush()))
+			if test.isHurried {
+				defer store.HurryCompactions()()
+			}
+			start, expected := time.Now(), writeCount*test.expectedPause
+			require.NoError(t, store.Erase(t.Context(), test.maxPauseTotal))
+			if elapsed := time.Since(start); elapsed < expected/2 || elapsed > 2*expected+10*compactionPollInterval {
+				t.Errorf("with %s, Erase took %v of virtual time, expected about %v", name, elapsed, expected)
+			}
+		})
+	}
 }

@@ -40,8 +40,7 @@ func (t *Tree) NewLoader(ctx context.Context, expectedKeyCount int64) (*Loader, 
 	<-s.flushLock
 	err := s.FlushUrgently() // It precedes any row that the stored filter would lack.
 	if err == nil && s.isSpannedBelowLevel0(t.generation.makeKey(kindRow, nil)) {
-		s.manualCompactionCount.Add(1)
-		defer s.manualCompactionCount.Add(-1)
+		defer s.HurryCompactions()()
 		err = s.database.Compact(ctx, t.generation.makeKey(kindRow, nil), t.generation.makeKey(kindLimit, nil), false)
 	}
 	if err != nil {

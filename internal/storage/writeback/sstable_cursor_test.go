@@ -89,7 +89,7 @@ func TestDirectoryIteratorKeepsCompactedSSTableOpenUntilClose(t *testing.T) {
 			t.Errorf("the iterator reads %+v, expected one sstable", iterator.base)
 		}
 		flushRow(t, tree, "album/photo", "new")
-		require.NoError(t, store.Erase(t.Context()))
+		require.NoError(t, store.Erase(t.Context(), 0))
 		if actual := readRows(t, iterator); actual["album/photo"] != "old" {
 			t.Errorf("the iterator read %q, expected the old value", actual)
 		}

@@ -29,7 +29,7 @@ const (
 
 	// paddingHeader is the header of every object that stands in for the random bytes of a photo's row: its digests, its extent and its body's key.
 	paddingHeader = "x-amz-meta-archive"
-	paddingLength = 52
+	paddingLength = 80
 
 	firstUploadTime = 1_600_000_000_000 // In Unix milliseconds.
 	uploadPeriod    = 100_000_000_000

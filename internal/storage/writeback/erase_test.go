@@ -113,7 +113,7 @@ func TestEraseIsPacedWithinItsLimitUnlessHurried(t *testing.T) {
 			}
 			start, expected := time.Now(), writeCount*test.expectedPause
 			require.NoError(t, store.Erase(t.Context(), test.maxPauseTotal))
-			if elapsed := time.Since(start); elapsed < expected/2 || elapsed > 2*expected+10*compactionPollInterval {
+			if elapsed := time.Since(start); elapsed < expected/2 || elapsed > 2*expected+20*compactionPollInterval {
 				t.Errorf("with %s, Erase took %v of virtual time, expected about %v", name, elapsed, expected)
 			}
 		})

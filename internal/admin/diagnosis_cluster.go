@@ -18,10 +18,10 @@ func (d *diagnoser) checkCluster(site topology.Site) {
 	// Without a control leader no failover can help, and a pending epoch is one in progress.
 	canFailOver := isRecentContact(d.status.ViewAgeSeconds) && d.status.Pending == nil
 	if site == d.status.Primary && canFailOver && (cluster.State == ClusterDown || cluster.State == ClusterFenced) {
-		d.addProblem(problem.NoPrimary, site, "Cluster %s holds no lease for epoch %d.", site, d.status.Epoch)
+		d.addFailoverProblem(problem.NoPrimary, site, fmt.Sprintf("Cluster %s holds no lease for epoch %d.", site, d.status.Epoch))
 	}
 	if site == d.status.Primary && cluster.IsFailoverBlocked {
-		d.addProblem(problem.FailoverBlocked, site, "The lag exceeds max-failover-lag. %s", d.status.DescribeUnshipped(site))
+		d.addFailoverProblem(problem.FailoverBlocked, site, "The lag exceeds max-failover-lag. "+d.status.DescribeUnshipped(site))
 	}
 	d.addNodeProblem(problem.DisksOutdated, site, func(node *NodeStatus) string {
 		return formatIf(node.StaleReplicas > 0, "Running without committed writes")
@@ -50,6 +50,17 @@ func (d *diagnoser) checkShardCount(site topology.Site) {
 	if shortage := placement.DescribeShardShortage(len(staying), d.status.ShardCount); shortage != "" {
 		d.addProblem(problem.TooFewShards, site, "%s", shortage)
 	}
+}
+
+// addFailoverProblem adds a problem whose action suggests a failover, unless the standby could not serve every key.
+func (d *diagnoser) addFailoverProblem(kind problem.Kind, site topology.Site, detail string) {
+	found, peer := problem.New(kind, site, nil, detail), site.GetPeer()
+	if standby := d.status.Clusters[peer]; len(standby.UnknownShards) > 0 {
+		found.Action = fmt.Sprintf("Restore cluster %s. Cluster %s cannot replace it yet: %d of its %d shards have no reachable leader.", site, peer, len(standby.UnknownShards), d.status.ShardCount)
+	} else if standby.Rebuilding || standby.Reconciling {
+		found.Action = fmt.Sprintf("Restore cluster %s. Cluster %s cannot replace it, because it lacks a complete copy.", site, peer)
+	}
+	d.problems = append(d.problems, found)
 }
 
 func (d *diagnoser) checkReachability(site topology.Site) {

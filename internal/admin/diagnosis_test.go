@@ -189,3 +189,18 @@ func TestUnavailableShardHidesNoPackProblemOfAnother(t *testing.T) {
 		t.Errorf("Packs = %+v, expected nil instead of a partial sum", packs)
 	}
 }
+
+func TestFailoverIsAdvisedOnlyToAStandbyThatServesEveryShard(t *testing.T) {
+	for _, hasLeader := range []bool{true, false} {
+		s := newHealthyReportSet()
+		for _, name := range []string{"a0", "a1", "a2"} {
+			s.reports[name].Role = controlrpc.RoleFenced
+		}
+		if !hasLeader {
+			s.reports["b0"].Shards = nil
+		}
+		if found := s.buildStatus().Problems[0]; found.Kind != problem.NoPrimary || strings.Contains(found.Action, "failover --to b") != hasLeader {
+			t.Errorf("hasLeader=%t: the first problem is %+v", hasLeader, found)
+		}
+	}
+}

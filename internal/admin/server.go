@@ -71,6 +71,7 @@ type ServerOptions struct {
 // end with the transport, so close the transport before the store.
 type Server struct {
 	options ServerOptions
+	history historyRecorder
 }
 
 // NewServer registers the handlers of this package.
@@ -78,6 +79,7 @@ func NewServer(options ServerOptions) *Server {
 	s := &Server{options: options}
 	// Nodes may call the methods that their consoles need, none of which changes anything.
 	transport.HandleJSON(options.Transport, methodGetReport, transport.AccessAll, s.getReport)
+	transport.HandleJSON(options.Transport, methodReadHistory, transport.AccessAll, s.history.readSamples)
 	transport.HandleJSON(options.Transport, methodListBuckets, transport.AccessAll, s.listBuckets)
 	transport.HandleJSON(options.Transport, methodListStrictBuckets, transport.AccessAll, s.listStrictBuckets)
 	handleShardWithAccess(s, methodGetRecord, transport.AccessAll, func(_ context.Context, led ledShard, key object.Key) (*object.Record, error) {
@@ -165,9 +167,7 @@ func (s *Server) getReport(ctx context.Context, _ topology.NodeID, request repor
 	}
 	report := &nodeReport{Role: s.options.Control.GetRole().Role, Usage: s.GetUsage(), Shards: shards, CompleteReplicas: s.listCompleteReplicas()}
 	report.LostBodyGroups, report.ChecksPurgePolicy = s.options.Store.ListTablesWithLostBodies(), true
-	if s.options.GetS3Statistics != nil {
-		report.Traffic = sumOperations(s.options.GetS3Statistics().Operations)
-	}
+	report.Traffic = s.countTraffic()
 	configuration := s.options.Control.GetConfiguration()
 	report.Backlogs = control.GetBacklogs(s.options.Host.GetGroup(configuration.GetControlGroup()))
 	if request.KnownRevision == nil || getRevision(configuration).isAfter(*request.KnownRevision) {

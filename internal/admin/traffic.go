@@ -13,6 +13,9 @@ type Traffic struct {
 	Writes RequestRate `json:"writes"`
 	// FailuresPerSecond counts refusals and server errors.
 	FailuresPerSecond float64 `json:"failures_per_second"`
+	// StaleReadsPerSecond counts the answers that may lack a change of the other cluster. StaleMissesPerSecond is the 404s among them.
+	StaleReadsPerSecond  float64 `json:"stale_reads_per_second"`
+	StaleMissesPerSecond float64 `json:"stale_misses_per_second"`
 }
 
 // RequestRate gives the rate and latency of one class of requests. The
@@ -28,19 +31,24 @@ type latencyCounts [len(s3.LatencyBounds) + 1]uint64
 
 // trafficCounters counts one node's requests since it started.
 type trafficCounters struct {
-	Reads, Writes latencyCounts
-	Failures      uint64
+	Reads, Writes                     latencyCounts `json:",omitzero"`
+	Failures, StaleReads, StaleMisses uint64        `json:",omitempty"`
 }
 
-func sumOperations(operations []s3.OperationStatistics) trafficCounters {
-	var sum trafficCounters
-	for _, operation := range operations {
+// countTraffic returns zero on a witness.
+func (s *Server) countTraffic() (sum trafficCounters) {
+	if s.options.GetS3Statistics == nil {
+		return sum
+	}
+	for _, operation := range s.options.GetS3Statistics().Operations {
 		counts := &sum.Reads
 		if operation.IsWrite {
 			counts = &sum.Writes
 		}
 		counts.addIncrease(&latencyCounts{}, (*latencyCounts)(&operation.LatencyCounts))
 		sum.Failures += operation.Refusals + operation.ServerErrors
+		sum.StaleReads += operation.StaleReads
+		sum.StaleMisses += operation.StaleMisses
 	}
 	return sum
 }
@@ -69,18 +77,30 @@ func measureTraffic(earlier, current *snapshot, cluster topology.Site) *Traffic 
 			continue
 		}
 		nodeCount++
-		increase.Reads.addIncrease(&before.report.Traffic.Reads, &after.report.Traffic.Reads)
-		increase.Writes.addIncrease(&before.report.Traffic.Writes, &after.report.Traffic.Writes)
-		increase.Failures += getIncrease(before.report.Traffic.Failures, after.report.Traffic.Failures)
+		increase.addIncrease(&before.report.Traffic, &after.report.Traffic)
 	}
 	seconds := current.takenAt.Sub(earlier.takenAt).Seconds()
 	if nodeCount == 0 || seconds <= 0 {
 		return nil
 	}
+	return increase.describeRates(seconds)
+}
+
+func (c *trafficCounters) addIncrease(before, after *trafficCounters) {
+	c.Reads.addIncrease(&before.Reads, &after.Reads)
+	c.Writes.addIncrease(&before.Writes, &after.Writes)
+	c.Failures += getIncrease(before.Failures, after.Failures)
+	c.StaleReads += getIncrease(before.StaleReads, after.StaleReads)
+	c.StaleMisses += getIncrease(before.StaleMisses, after.StaleMisses)
+}
+
+func (c *trafficCounters) describeRates(seconds float64) *Traffic {
 	return &Traffic{
-		Reads:             increase.Reads.getRate(seconds),
-		Writes:            increase.Writes.getRate(seconds),
-		FailuresPerSecond: float64(increase.Failures) / seconds,
+		Reads:                c.Reads.getRate(seconds),
+		Writes:               c.Writes.getRate(seconds),
+		FailuresPerSecond:    float64(c.Failures) / seconds,
+		StaleReadsPerSecond:  float64(c.StaleReads) / seconds,
+		StaleMissesPerSecond: float64(c.StaleMisses) / seconds,
 	}
 }
 

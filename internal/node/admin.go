@@ -1,7 +1,9 @@
 package node
 
 import (
+	"context"
 	"fmt"
+	"sync"
 
 	"github.com/epochstore/epochstore/internal/admin"
 	"github.com/epochstore/epochstore/internal/admin/console"
@@ -21,6 +23,15 @@ func (n *Node) serveAdmin() error {
 		admin.ServePurges(n.transport, n.gateway, n.control)
 	}
 	server, client := admin.NewServer(options), admin.NewClient(n.transport, n.control.GetConfiguration().Nodes)
+	if n.s3 != nil {
+		ctx, cancel := context.WithCancel(context.Background())
+		var recorder sync.WaitGroup
+		recorder.Go(func() { server.RecordHistory(ctx) })
+		n.stopLater(func() {
+			cancel()
+			recorder.Wait()
+		})
+	}
 
 	listener, err := n.options.ListenClient(n.self.GetListenAddresses().Admin)
 	if err != nil {

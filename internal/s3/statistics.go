@@ -13,7 +13,7 @@ var LatencyBounds = [...]time.Duration{
 	250 * time.Microsecond, 500 * time.Microsecond, time.Millisecond, 2 * time.Millisecond, 3 * time.Millisecond,
 	5 * time.Millisecond, 7 * time.Millisecond, 10 * time.Millisecond, 15 * time.Millisecond, 25 * time.Millisecond,
 	50 * time.Millisecond, 100 * time.Millisecond, 250 * time.Millisecond, 500 * time.Millisecond,
-	time.Second, 2 * time.Second, 5 * time.Second, 30 * time.Second,
+	time.Second, 2 * time.Second, 5 * time.Second, 7 * time.Second, 10 * time.Second, 15 * time.Second, 20 * time.Second, 30 * time.Second, time.Minute,
 }
 
 // Statistics holds the counters of a Server since it started.
@@ -33,6 +33,8 @@ type OperationStatistics struct {
 	ClientErrors uint64 // 4xx and 501.
 	Refusals     uint64 // 503 and 507.
 	ServerErrors uint64 // 500.
+	// StaleReads counts the answers that may lack a change of the other cluster, and StaleMisses the 404s among them.
+	StaleReads, StaleMisses uint64
 
 	// LatencyCounts is not cumulative, and its last element has no upper bound.
 	// Latency ends when the response begins.
@@ -44,6 +46,7 @@ type OperationStatistics struct {
 
 type operationCounters struct {
 	successes, clientErrors, refusals, serverErrors atomic.Uint64
+	staleReads, staleMisses                         atomic.Uint64
 	receivedBytes, sentBytes                        atomic.Uint64
 	latencyCounts                                   [len(LatencyBounds) + 1]atomic.Uint64
 	latencySum                                      atomic.Int64
@@ -74,6 +77,16 @@ func (c *operationCounters) recordRequest(status int, latency time.Duration, rec
 	c.receivedBytes.Add(uint64(receivedBytes))
 }
 
+// recordStaleRead ignores a refusal and a denial, which show no state.
+func (c *operationCounters) recordStaleRead(status int) {
+	if status == http.StatusNotFound {
+		c.staleMisses.Add(1)
+	}
+	if status < http.StatusBadRequest || status == http.StatusNotFound {
+		c.staleReads.Add(1)
+	}
+}
+
 // GetStatistics returns the current counters.
 func (s *Server) GetStatistics() Statistics {
 	statistics := Statistics{OpenConnections: s.connections.countConnections()}
@@ -88,6 +101,8 @@ func (s *Server) GetStatistics() Statistics {
 			ClientErrors:  counters.clientErrors.Load(),
 			Refusals:      counters.refusals.Load(),
 			ServerErrors:  counters.serverErrors.Load(),
+			StaleReads:    counters.staleReads.Load(),
+			StaleMisses:   counters.staleMisses.Load(),
 			LatencySum:    time.Duration(counters.latencySum.Load()),
 			ReceivedBytes: counters.receivedBytes.Load(),
 			SentBytes:     counters.sentBytes.Load(),

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/admin"
 	"github.com/epochstore/epochstore/internal/object"
@@ -20,6 +21,14 @@ var errInvalidParameter = errors.New("invalid parameter")
 func addAPIRoutes(routes *http.ServeMux, client *admin.Client) {
 	routes.Handle("GET /api/status", newJSONHandler(func(request *http.Request) (any, error) {
 		return client.GetStatus(request.Context())
+	}))
+	routes.Handle("GET /api/history", newJSONHandler(func(request *http.Request) (any, error) {
+		text := request.URL.Query().Get("seconds")
+		seconds, err := strconv.ParseUint(text, 10, 31)
+		if err != nil {
+			return nil, fmt.Errorf("%w: seconds is %q, expected a non-negative integer", errInvalidParameter, text)
+		}
+		return client.GetHistory(request.Context(), time.Duration(seconds)*time.Second)
 	}))
 	routes.Handle("GET /api/drains/{epoch}", newJSONHandler(func(request *http.Request) (any, error) {
 		epoch, err := parseEpoch(request)

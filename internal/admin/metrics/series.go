@@ -107,6 +107,10 @@ func collectS3(out output, statistics s3.Statistics) {
 		} {
 			out.withLabel("result", result).addCounter("s3_requests_total", "S3 requests by result.", count)
 		}
+		if !operation.IsWrite {
+			out.addCounter("s3_stale_reads_total", "Answers that may lack a change of the other cluster.", operation.StaleReads)
+			out.addCounter("s3_stale_misses_total", "Answers of 404 that may lack a change of the other cluster.", operation.StaleMisses)
+		}
 		out.addCounter("s3_received_bytes_total", "Request body bytes.", operation.ReceivedBytes)
 		out.addCounter("s3_sent_bytes_total", "Response body bytes.", operation.SentBytes)
 

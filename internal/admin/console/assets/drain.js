@@ -1,5 +1,5 @@
 // The report of one drain and the lookup of one object. Both read every shard, so they load only on request,
-// and an open report again while its epoch is undrained.
+// and again while its epoch is undrained.
 
 import { fetchJSON } from "./api.js";
 import { createElement, createFigures, updateContent } from "./dom.js";
@@ -10,6 +10,7 @@ const REFRESH_INTERVAL_MILLISECONDS = 2000;
 
 const latestRequests = new Map();
 let selectedEpoch;
+let selectedPath;
 let refreshTimer;
 
 // Shows the result of the latest request for the element id, or its error.
@@ -21,12 +22,14 @@ async function loadContent(id, path, renderResult) {
 }
 
 function renderReport(report) {
-  const partCounts = Object.entries(report.superseded).map(([part, count]) => [`Superseded ${part}`, formatCount(count)]);
+  const isPartial = report.state !== "drained" || report.lost_shards || report.covered_epochs;
+  const formatTotal = (count) => `${isPartial ? "at least " : ""}${formatCount(count)}`;
+  const partCounts = Object.entries(report.superseded).map(([part, count]) => [`Superseded ${part}`, formatTotal(count)]);
   return [
     createElement("h2", {}, `Drain of epoch ${report.epoch}`, createElement("span", { class: "muted" }, `${report.state} as of ${formatTime(Date.now())}`)),
     createFigures({
-      "Shipped since the epoch began": formatCount(report.settled_objects),
-      "With a superseded part": formatCount(report.superseded_objects),
+      "Shipped since the epoch began": formatTotal(report.settled_objects),
+      "With a superseded part": formatTotal(report.superseded_objects),
       Unshipped: formatCount(report.backlog_objects),
     }),
     createFigures(Object.fromEntries(partCounts), "compact"),
@@ -77,12 +80,14 @@ async function refreshReport(epoch) {
     return renderReport(report);
   });
   if (epoch !== selectedEpoch) return;
+  if (selectedPath !== undefined) loadObject();
   clearTimeout(refreshTimer);
   if (!isFinal) refreshTimer = setTimeout(refreshReport, REFRESH_INTERVAL_MILLISECONDS, epoch);
 }
 
 export async function showDrainReport(epoch) {
   selectedEpoch = epoch;
+  selectedPath = undefined;
   latestRequests.delete("lookup-result");
   updateContent("lookup-result", []);
   const panel = Object.assign(document.getElementById("drain"), { hidden: false });
@@ -92,8 +97,13 @@ export async function showDrainReport(epoch) {
   panel.scrollIntoView({ block: "nearest" });
 }
 
-export function showObject(path) {
+function loadObject() {
   const epoch = selectedEpoch;
+  return loadContent("lookup-result", `drains/${epoch}/object?${new URLSearchParams({ path: selectedPath })}`, (result) => renderObject(result, epoch));
+}
+
+export function showObject(path) {
+  selectedPath = path;
   updateContent("lookup-result", ["Loading"]);
-  return loadContent("lookup-result", `drains/${epoch}/object?${new URLSearchParams({ path })}`, (result) => renderObject(result, epoch));
+  return loadObject();
 }

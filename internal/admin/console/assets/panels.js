@@ -101,6 +101,6 @@ export function renderEpochs(status) {
       createBadge(EPOCH_CLASSES[state], state),
       createElement("p", { class: "muted" }, details.join(" · ")),
       record.epoch < status.epoch && supersededCount !== undefined &&
-        createElement("button", { "data-epoch": record.epoch }, `Drain report: ${formatCount(supersededCount)} superseded`));
+        createElement("button", { "data-epoch": record.epoch }, `Drain report: ${formatCount(supersededCount)} superseded${state === "drained" ? "" : " so far"}`));
   });
 }

@@ -192,3 +192,29 @@ func TestDrainProgressFollowsBytes(t *testing.T) {
 		t.Errorf("the estimate was %.1f times the time left, expected 0.5 to 2", ratio)
 	}
 }
+
+func TestTabThatIsOpenedAfterADrainShowsItsStaleAnswers(t *testing.T) {
+	const missCount = 7
+	f := startFixture(t)
+	f.WaitUntilDrained()
+	f.CutLink()
+	f.uploadObjects(clusterA, backlogCount, "old")
+	f.StopCluster(clusterA)
+	f.HealLink()
+	f.FailOver(clusterB)
+	f.uploadObject(clusterB, "settled", "new")
+	f.readObject(clusterB, "settled")
+	for index := range missCount {
+		f.readObject(clusterB, fmt.Sprint("key", index))
+	}
+	early := f.openConsole(nodeB0)
+	evaluateScript[bool](early, `(import("/assets/drain.js").then((drain) => drain.showDrainReport("1").then(() => drain.showObject("photos/absent"))), true)`)
+	early.waitForText("have no reachable leader")
+	f.BootCluster(clusterA)
+	early.waitForText("It had no unshipped change when epoch 1 ended")
+	f.readObject(clusterB, "absent")
+
+	tab := f.openConsole(witness0)
+	tab.waitForText(fmt.Sprintf("possibly stale %d shown of these, 404 %[1]d shown", missCount), "epoch 2", "1 drained", "1 ms 10 ms 100 ms")
+	tab.checkLayout("history")
+}

@@ -5,8 +5,6 @@ package monitoring
 import (
 	"encoding/json"
 	"fmt"
-	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -86,13 +84,8 @@ func (f *fixture) waitForProblemMetrics(node topology.NodeID, expected ...proble
 // expectAlerts makes promtool evaluate deploy/alerts.yml as if metrics had not changed for two hours.
 func (f *fixture) expectAlerts(metrics string, expected []problem.Problem) {
 	f.t.Helper()
-	type mapping = map[string]any
-	var series, alertTests []mapping
-	for line := range strings.Lines(metrics) {
-		if name, value, _ := strings.Cut(strings.TrimSpace(line), "} "); strings.HasPrefix(name, "epochstore_") && !ignoredSeries.MatchString(name) {
-			series = append(series, mapping{"series": name + "}", "values": strings.Repeat(value+" ", 31)})
-		}
-	}
+	var alertTests []mapping
+	series := listConstantSeries(metrics, func(name string) bool { return strings.HasPrefix(name, "epochstore_") && !ignoredSeries.MatchString(name) })
 	alertsByKind, alertCount := map[problem.Kind][]mapping{}, 0
 	for _, found := range expected {
 		for index := range max(1, len(found.Nodes)) {
@@ -112,14 +105,8 @@ func (f *fixture) expectAlerts(metrics string, expected []problem.Problem) {
 	}
 	rulesPath, err := filepath.Abs("../../deploy/alerts.yml")
 	f.RequireNoError(err)
-	document, err := json.Marshal(mapping{"rule_files": []string{rulesPath}, "evaluation_interval": "4m", "tests": []mapping{{
+	f.runPromtoolTest(mapping{"rule_files": []string{rulesPath}, "evaluation_interval": "4m", "tests": []mapping{{
 		"interval": "4m", "input_series": series, "alert_rule_test": alertTests,
 		"promql_expr_test": []mapping{{"eval_time": "2h", "expr": "count(ALERTS) or vector(0)", "exp_samples": []mapping{{"labels": "{}", "value": alertCount}}}},
 	}}})
-	f.RequireNoError(err)
-	testPath := filepath.Join(f.t.TempDir(), "alerts_test.yml")
-	f.RequireNoError(os.WriteFile(testPath, document, 0o600))
-	if output, err := exec.CommandContext(f.NewContext(), "promtool", "test", "rules", testPath).CombinedOutput(); err != nil {
-		f.t.Errorf("promtool failed with %v, expected the alerts of %+v:\n%s", err, expected, output)
-	}
 }

@@ -98,3 +98,11 @@ func (f *fixture) fetchPage(address *url.URL) (status int, body string) {
 	f.RequireNoError(err)
 	return response.StatusCode, string(content)
 }
+
+// readObject asks the first node of site for key, which need not exist.
+func (f *fixture) readObject(site topology.Site, key string) {
+	f.t.Helper()
+	if _, err := f.NewClient(f.GetEndpoints(site)[0]).StatObject(f.t.Context(), bucket, key, minio.StatObjectOptions{}); minio.ToErrorResponse(err).Code != "NoSuchKey" {
+		f.RequireNoError(err)
+	}
+}

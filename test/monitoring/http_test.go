@@ -36,6 +36,7 @@ func TestAdminAddress(t *testing.T) {
 		}
 	}
 
+	f.readObject(clusterA, "key0")
 	f.KillNode(topology.NewNodeID(clusterB, 2)) // Only a deployment with a problem exports epochstore_problem.
 	var metrics string
 	f.WaitUntil("node a0 leads a shard", func() bool {

@@ -107,6 +107,8 @@ time, so its names and figures may be out of date. The [manual](../README.md#doc
 | [old-running-nodes](old-running-nodes.md) | Deleting the code for running nodes of old releases, which was not adopted |
 | [deployment-files](deployment-files.md) | Generating the load balancer's configuration and the units |
 | [graceful-shutdown](graceful-shutdown.md) | Restarting without a failed write |
+| [console-history](console-history.md) | Where the charts' hour of history is kept |
+| [newer-clients](newer-clients.md) | What the CRT, OpenTofu and MinIO's tools expect |
 | [diagnosis](diagnosis.md) | One diagnosis for the console, `status` and the alerts |
 | [sdk-retries](sdk-retries.md) | Failovers that fit an SDK's retry quota |
 

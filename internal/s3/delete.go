@@ -52,6 +52,7 @@ func deleteObjects(r *request) error {
 		return err
 	}
 	results := r.runPermittedDeletions(deletions)
+	r.recordDeletions(elements, results)
 	if err := r.findServerError(results); err != nil {
 		return err
 	}

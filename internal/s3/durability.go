@@ -63,9 +63,13 @@ func (r *request) addFreshnessHeaders() {
 		role = r.server.control.GetRole()
 	}
 	isSettled := role.Role == controlrpc.RolePrimary && !role.Undrained
+	isKeySettled := role.Role == controlrpc.RolePrimary && r.key != "" && r.bucket.Bucket != nil && r.pulls.GetSettledEpoch(r.bucket, r.key) >= role.Epoch
+	if !isSettled && !isKeySettled && r.bucket.Bucket != nil && r.operation.readsObjects() {
+		r.server.counters[r.operation].recordStaleRead(status)
+	}
 	// The headers of an error must not depend on the key, because they would reveal whether it exists.
 	if isObjectRead && status < fasthttp.StatusBadRequest {
-		isSettled = role.Role == controlrpc.RolePrimary && r.pulls.GetSettledEpoch(r.bucket, r.key) >= role.Epoch
+		isSettled = isKeySettled
 		r.addHeader(replicationStatusHeader, feed.FormatReplicationStatus(isSettled && r.pulls.IsLastReadShipped()))
 	}
 	if !isSettled {

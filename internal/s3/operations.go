@@ -138,6 +138,11 @@ func (o *operation) isWrite() bool {
 	return o.method == "PUT" || o.method == "POST" || o.method == "DELETE"
 }
 
+// readsObjects tells a read of objects from one of a bucket's settings.
+func (o *operation) readsObjects() bool {
+	return o.resource == onObject || strings.HasPrefix(o.name, "List")
+}
+
 func (o *operation) storesObject() bool {
 	return o.action == policy.PutObject || o.name == "PostObject"
 }

@@ -47,6 +47,8 @@ type request struct {
 	pulls        gateway.PullRecorder
 	granted      []access // What authorizeAccess has allowed in this attempt.
 	deletedNames []string // Set by deleteObjects.
+	// loggedDeletions is set by recordDeletions.
+	loggedDeletions []loggedObject
 	// sawUndrained is set if an epoch was undrained at any step. The response reports the oldest state that the request read.
 	sawUndrained bool
 	presence     clientPresence

@@ -20,6 +20,12 @@ import (
 type accessLogLine struct {
 	RequestID string `json:"request_id"`
 	SentBytes int64  `json:"sent_bytes"`
+
+	Operation  string
+	AccessKey  string                       `json:"access_key"`
+	VersionID  string                       `json:"version_id"`
+	CopySource struct{ Bucket, Key string } `json:"copy_source"`
+	Objects    []struct{ Key string }
 }
 
 func readAccessLog(t *testing.T, path string) map[string]accessLogLine {
@@ -32,14 +38,45 @@ func readAccessLog(t *testing.T, path string) map[string]accessLogLine {
 	return lines
 }
 
+// enableAccessLog restarts the first node of cluster a with an access log, and returns its path.
+func (f bucketFixture) enableAccessLog() string {
+	node := f.listMachines(topology.ClusterA)[0]
+	node.stop(0)
+	f.config.S3.AccessLogDirectory = f.t.TempDir()
+	node.start()
+	require.NoError(f.t, f.waitUntilReplicated())
+	return filepath.Join(f.config.GetAccessLogDirectory(node.id), "access.log")
+}
+
+func TestAccessLogNamesTheKeyAndEveryObject(t *testing.T) {
+	runBucketTest(t, func(f bucketFixture) {
+		path := f.enableAccessLog()
+		for _, request := range []s3client.Request{
+			{Method: http.MethodPut, Query: "versioning=", Body: []byte("<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")},
+			{Method: http.MethodPut, Key: "photo"},
+			{Method: http.MethodPut, Key: "copy", Headers: []s3client.Header{{Name: "x-amz-copy-source", Value: "simulation/photo"}}},
+			{Method: http.MethodPost, Query: "delete=", Body: []byte("<Delete><Object><Key>photo</Key></Object><Object><Key>copy</Key></Object></Delete>")},
+		} {
+			f.requireStatus(topology.ClusterA, request, http.StatusOK, "a request")
+		}
+		time.Sleep(time.Second)
+		lines := map[string]accessLogLine{}
+		for _, line := range readAccessLog(f.t, path) {
+			lines[line.Operation] = line
+		}
+		if line := lines["CopyObject"]; line.AccessKey != f.config.Root.AccessKey || line.VersionID == "" || line.CopySource.Bucket != "simulation" || line.CopySource.Key != "photo" {
+			f.t.Errorf("the line of the copy is %+v", line)
+		}
+		if objects := lines["DeleteObjects"].Objects; len(objects) != 2 || objects[0].Key != "photo" || objects[1].Key != "copy" {
+			f.t.Errorf("the line of DeleteObjects names %+v, expected photo and copy", objects)
+		}
+	})
+}
+
 func TestAccessLogHasEveryRequestWithTheBytesSent(t *testing.T) {
 	const objectSize = 8 << 20
 	runBucketTest(t, func(f bucketFixture) {
-		node := f.listMachines(topology.ClusterA)[0]
-		node.stop(0)
-		f.config.S3.AccessLogDirectory = t.TempDir()
-		node.start()
-		require.NoError(f.t, f.waitUntilReplicated())
+		path := f.enableAccessLog()
 		upload := s3client.Request{Method: http.MethodPut, Key: "video", Body: make([]byte, objectSize), Headers: []s3client.Header{{Name: "x-amz-acl", Value: "public-read"}}}
 		f.requireStatus(topology.ClusterA, upload, http.StatusOK, "the upload")
 		for name, test := range map[string]struct {
@@ -59,7 +96,7 @@ func TestAccessLogHasEveryRequestWithTheBytesSent(t *testing.T) {
 			receivedSize := require.Value(io.Copy(io.Discard, io.LimitReader(response.Body, test.readLimit)))
 			_, _ = connection.Close(), response.Body.Close()
 			time.Sleep(time.Second) // The log is flushed four times a second.
-			line, found := readAccessLog(f.t, filepath.Join(f.config.GetAccessLogDirectory(node.id), "access.log"))[response.Header.Get("x-amz-request-id")]
+			line, found := readAccessLog(f.t, path)[response.Header.Get("x-amz-request-id")]
 			if isCanceled := test.readLimit < objectSize; !found || !isCanceled && line.SentBytes != receivedSize || isCanceled && line.SentBytes >= objectSize {
 				f.t.Errorf("%s received %d bytes, but its line is %+v with found=%t", name, receivedSize, line, found)
 			}

@@ -8,6 +8,7 @@ import { CLUSTERS, formatDirection } from "./panels.js";
 const POLL_INTERVAL_MILLISECONDS = 2000;
 const REQUEST_TIMEOUT_MILLISECONDS = 20_000;
 const HISTORY_SECONDS = 3600;
+const MIN_SPAN_SECONDS = 30;
 const OVERLAP_SECONDS = 10;
 
 // Oldest first. Each is { time, clusters }.
@@ -53,7 +54,8 @@ const CHARTS = {
 
 export function renderCharts({ epochs, taken_at: takenAt }) {
   const endTime = Date.parse(takenAt);
-  const startTime = endTime - 1000 * Number(document.getElementById("span").value);
+  const firstTime = points.find(({ clusters }) => Object.keys(clusters).length > 0)?.time ?? endTime;
+  const startTime = Math.max(endTime - 1000 * Number(document.getElementById("span").value), Math.min(firstTime, endTime - 1000 * MIN_SPAN_SECONDS));
   const markers = epochs.flatMap(({ epoch, activated_at: activatedAt, drained_at: drainedAt }) =>
     [{ time: Date.parse(activatedAt), label: `epoch ${epoch}` }, { time: Date.parse(drainedAt), label: `${epoch} drained` }]);
   const isShown = ({ time }) => startTime <= time && time <= endTime;

@@ -136,9 +136,9 @@ func TestDrainShowsItsProblemsAndWhatItSuperseded(t *testing.T) {
 		tab.waitForText(lookup[1])
 	}
 	tab.checkLayout("superseded")
-	if !evaluateScript[bool](tab, `document.querySelector('path.site-a[d^="M"]') !== null`) {
-		t.Error("the chart has no line for the backlog of a")
-	}
+	f.WaitUntil("the chart has a line for the backlog of a", func() bool {
+		return evaluateScript[bool](tab, `document.querySelector('path.site-a[d^="M"]') !== null`)
+	})
 }
 
 func TestDrainProgressFollowsBytes(t *testing.T) {

@@ -85,7 +85,9 @@ func (f *fixture) waitForProblemMetrics(node topology.NodeID, expected ...proble
 func (f *fixture) expectAlerts(metrics string, expected []problem.Problem) {
 	f.t.Helper()
 	var alertTests []mapping
-	series := listConstantSeries(metrics, func(name string) bool { return strings.HasPrefix(name, "epochstore_") && !ignoredSeries.MatchString(name) })
+	series := listConstantSeries(metrics, func(name string) bool {
+		return strings.HasPrefix(name, "epochstore_") && !ignoredSeries.MatchString(name)
+	})
 	alertsByKind, alertCount := map[problem.Kind][]mapping{}, 0
 	for _, found := range expected {
 		for index := range max(1, len(found.Nodes)) {

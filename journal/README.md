@@ -131,16 +131,16 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | ID | Class | State | Test |
 |---|---|---|---|
 | [fix20-03-replaced](bug-fix20-03-replaced.md) | HANG | open | `TestMergeReadsFewVersionsAboveCopiedNullVersion` (internal/shard) |
-| [C-3](bug-C-3.md) | PROMISE | open | `TestEmptyBucketCanBeDeletedDuringAnOutage` (internal/tools/simulation) |
+| [C-3](bug-C-3.md) | PROMISE | open | `TestEmptyBucketCanBeDeletedDuringAnOutage` (test/simulation) |
 | [ci-18](bug-ci-18.md) | PROMISE | open | `TestStandbyShowsTheEditsOfAForcedPrimaryInOrder` (test/simulation) |
 | [clients-06-header-timeout](bug-clients-06-header-timeout.md) | PROMISE | open | `TestLongCopyOutlastsTheHeaderTimeoutOfItsClient` (internal/s3) |
-| [fix16-02-late](bug-fix16-02-late.md) | PROMISE | open | `TestUploadLimitStartsBeforeASmallLogDiskIsFull` (internal/tools/simulation) |
-| [fix24-01-longest-round-trip](bug-fix24-01-longest-round-trip.md) | PROMISE | open | `TestSwitchoverForwardsTheLastUploadOfADistantLoadBalancer` (internal/tools/simulation) |
+| [fix16-02-late](bug-fix16-02-late.md) | PROMISE | open | `TestUploadLimitStartsBeforeASmallLogDiskIsFull` (test/simulation) |
+| [fix24-01-longest-round-trip](bug-fix24-01-longest-round-trip.md) | PROMISE | open | `TestSwitchoverForwardsTheLastUploadOfADistantLoadBalancer` (test/simulation) |
 | [fix25-03](bug-fix25-03.md) | PROMISE | open | `TestDeletesOfANullVersionShareTheirBacklogEntries` (internal/shard) |
-| [hist-08](bug-hist-08.md) | PROMISE | open | `TestEditsOfAVersionedKeyShareTheirBacklogEntries` (internal/tools/simulation) |
+| [hist-08](bug-hist-08.md) | PROMISE | open | `TestEditsOfAVersionedKeyShareTheirBacklogEntries` (test/simulation) |
 | [lead5-03](bug-lead5-03.md) | PROMISE | open | `TestLateProbeStartsNoElection` (internal/multiraft) |
-| [record-16](bug-record-16.md) | PROMISE | open | `TestForwardedReadOutlastsSlowShipping` (internal/tools/simulation) |
-| [record6-01-late](bug-record6-01-late.md) | PROMISE | open | `TestBucketChangeIsAcknowledgedWithinItsEpoch` (internal/tools/simulation) |
+| [record-16](bug-record-16.md) | PROMISE | open | `TestForwardedReadOutlastsSlowShipping` (test/simulation) |
+| [record6-01-late](bug-record6-01-late.md) | PROMISE | open | `TestBucketChangeIsAcknowledgedWithinItsEpoch` (test/simulation) |
 | [sdk-01-large-upload](bug-sdk-01-large-upload.md) | PROMISE | open | `TestRefusedLargeUploadIsRepeated` (internal/deploy) |
 | [strict-copy-tags](bug-strict-copy-tags.md) | SECURITY | fixed | `TestSelfCopyArrivesWithTheTagsThatAStrictEditGaveItsSource` (test/keysearch) |
 | [access7-02-rest](bug-access7-02-rest.md) | SECURITY | fixed | `TestWriteDoesNotRestateTheStateOfAPurgedObject` (test/simulation) |
@@ -172,24 +172,24 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [record-24](bug-record-24.md) | HANG | not reproduced | none |
 | [record-25](bug-record-25.md) | HANG | not reproduced | none |
 | [record-8](bug-record-8.md) | HANG | not reproduced | none |
-| [21.1](bug-21.1.md) | LOSS | fixed | `TestIsolatedStartNeitherHidesOldDisksNorRejectsTheCurrentOnes` (internal/tools/simulation) |
-| [21.10](bug-21.10.md) | LOSS | fixed | `TestDamageInAdjacentBlocksIsDecodedAndRepaired` (internal/storage/pack/packstore) |
+| [21.1](bug-21.1.md) | LOSS | fixed | `TestIsolatedStartNeitherHidesOldDisksNorRejectsTheCurrentOnes` (test/simulation) |
+| [21.10](bug-21.10.md) | LOSS | fixed | `TestDamageInAdjacentBlocksIsDecodedAndRepaired` (internal/pack/packstore) |
 | [21.12](bug-21.12.md) | LOSS | fixed | `TestDamagedManifestNeverRollsTheStoreBack` (internal/storage/writeback) |
 | [21.13](bug-21.13.md) | LOSS | fixed | `TestFirstReleaseDirectoryIsConvertedOnlyOnceThatReleaseHasStopped` (internal/node) |
-| [21.2](bug-21.2.md) | LOSS | fixed | `TestNodeRemovalWaitsForLateMounts` (internal/tools/simulation) |
+| [21.2](bug-21.2.md) | LOSS | fixed | `TestNodeRemovalWaitsForLateMounts` (test/simulation) |
 | [21.3](bug-21.3.md) | LOSS | fixed | `TestUncommittedEntryWithoutIntactCopyIsDiscardedAfterEveryReplicaRestarts` (internal/multiraft) |
-| [21.4](bug-21.4.md) | LOSS | fixed | `TestRestoredShardRegainsFullStrength` (internal/tools/simulation) |
-| [21.5](bug-21.5.md) | LOSS | fixed | `TestRestoreFromLaggingSurvivorKeepsBodiesDespiteReclaiming` (internal/tools/simulation) |
-| [22.8](bug-22.8.md) | LOSS | fixed | `TestReplay` (internal/tools/keysearch) |
+| [21.4](bug-21.4.md) | LOSS | fixed | `TestRestoredShardRegainsFullStrength` (test/simulation) |
+| [21.5](bug-21.5.md) | LOSS | fixed | `TestRestoreFromLaggingSurvivorKeepsBodiesDespiteReclaiming` (test/simulation) |
+| [22.8](bug-22.8.md) | LOSS | fixed | `TestReplay` (test/keysearch) |
 | [admin2-01](bug-admin2-01.md) | LOSS | fixed | `TestForcedFailoverRecoversTheChangesOfTheFirstRelease` (internal/control) |
-| [admin2-03](bug-admin2-03.md) | LOSS | fixed | `TestControlRecoveryDoesNotReviveRetiredNodes` (internal/tools/simulation) |
-| [admin4-01](bug-admin4-01.md) | LOSS | fixed | `TestRestoreRefusesAnUnreadablePackDuringAnElectionInItsSource` (internal/tools/simulation) |
+| [admin2-03](bug-admin2-03.md) | LOSS | fixed | `TestControlRecoveryDoesNotReviveRetiredNodes` (test/simulation) |
+| [admin4-01](bug-admin4-01.md) | LOSS | fixed | `TestRestoreRefusesAnUnreadablePackDuringAnElectionInItsSource` (test/simulation) |
 | [admin4-02](bug-admin4-02.md) | LOSS | fixed | `TestReplicaReportsABodyThatItCouldNotServe` (internal/storage/rowstore) |
-| [admin4-04](bug-admin4-04.md) | LOSS | fixed | `TestExpiredCopiesOfABackupDoNotCountAsRetained` (internal/tools/simulation) |
+| [admin4-04](bug-admin4-04.md) | LOSS | fixed | `TestExpiredCopiesOfABackupDoNotCountAsRetained` (test/simulation) |
 | [admin4-05](bug-admin4-05.md) | LOSS | fixed | `TestRecentDrainCountsAsRetainedCopiesBeforeTheyAreCounted` (internal/control) |
-| [admin5-01](bug-admin5-01.md) | LOSS | fixed | `TestControlVotersOnBackupsServeNothingUntilTheyAreRecovered` (internal/tools/simulation), `TestLogIDSeparatesControlGroupsOfOneGeneration` (internal/control) |
-| [admin5-03](bug-admin5-03.md) | LOSS | fixed | `TestEmptyStandbyIsNotPromotedAfterTheLossOfAllWatermarks` (internal/tools/simulation), `TestStandbyGetsImpliedWatermarksUnlessItsShardsMayBeNew` (internal/control) |
-| [admin5-03-backup](bug-admin5-03-backup.md) | LOSS | fixed | `TestOldStandbyIsNotPromotedAfterTheLossOfAllWatermarks`, `TestOldStandbyIsReconciledAfterAForcedFailoverWithoutWatermarks`, `TestIntactStandbyDrainsAfterAForcedFailoverWithoutWatermarks`, `TestForcedFailoverPromotesAnUnreconciledStandby` (internal/tools/simulation) |
+| [admin5-01](bug-admin5-01.md) | LOSS | fixed | `TestControlVotersOnBackupsServeNothingUntilTheyAreRecovered` (test/simulation), `TestLogIDSeparatesControlGroupsOfOneGeneration` (internal/control) |
+| [admin5-03](bug-admin5-03.md) | LOSS | fixed | `TestEmptyStandbyIsNotPromotedAfterTheLossOfAllWatermarks` (test/simulation), `TestStandbyGetsImpliedWatermarksUnlessItsShardsMayBeNew` (internal/control) |
+| [admin5-03-backup](bug-admin5-03-backup.md) | LOSS | fixed | `TestOldStandbyIsNotPromotedAfterTheLossOfAllWatermarks`, `TestOldStandbyIsReconciledAfterAForcedFailoverWithoutWatermarks`, `TestIntactStandbyDrainsAfterAForcedFailoverWithoutWatermarks`, `TestForcedFailoverPromotesAnUnreconciledStandby` (test/simulation) |
 | [admin5-03-forced](bug-admin5-03-forced.md) | LOSS | fixed | `TestOldStandbyIsReconciledAfterAForcedFailoverWithOldWatermarks`, `TestRebuildRestartsAfterAForcedFailoverWithOldWatermarks` (test/simulation), `TestStandbyOfAnOldClusterVersionIsReconciledAfterTheUpgrade` (internal/control/coordinator) |
 | [admin5-04](bug-admin5-04.md) | LOSS | fixed | `TestPurgeSelectsANodeThatChecksThePolicy` (internal/admin), `TestRestoreChecksItsBucketsBeforeItCallsANode` (internal/admin) |
 | [apps-08](bug-apps-08.md) | LOSS | fixed | `TestAbandonedWriteIsNotDeliveredJustAfterAStart` (internal/deploy) |
@@ -198,25 +198,25 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [client6-02](bug-client6-02.md) | LOSS | fixed | `TestMultipartSelfCopyStaysBeneathAnUnshippedUpload` (test/simulation), `TestMultipartHeaderEditsStayBeneathUnshippedChanges` (test/interop) |
 | [client6-03](bug-client6-03.md) | LOSS | fixed: prevented in a strict bucket, and otherwise repaired by `drain undo` | `TestUndoRestoresWhatAnUnshippedGarbageCollectionDeleted`, `TestStrictBucketShowsNoPackThatAnUnshippedPruneDeleted` (test/simulation), `TestUndoRepairsAResticRepository` (test/interop) |
 | [clients-02](bug-clients-02.md) | LOSS | fixed | `TestAbandonedWriteIsNotDelivered` (internal/deploy) |
-| [clients-03](bug-clients-03.md) | LOSS | fixed | `TestCopyReportsTheDrainStateOfItsSource` (internal/tools/simulation) |
-| [core-01](bug-core-01.md) | LOSS | fixed | `TestSwitchoverDropsAbandonedWrite` (internal/tools/simulation) |
-| [core-04](bug-core-04.md) | LOSS | fixed | `TestCopiesOfADeletedBucketCanBeRestoredAndPurged` (internal/tools/simulation) |
+| [clients-03](bug-clients-03.md) | LOSS | fixed | `TestCopyReportsTheDrainStateOfItsSource` (test/simulation) |
+| [core-01](bug-core-01.md) | LOSS | fixed | `TestSwitchoverDropsAbandonedWrite` (test/simulation) |
+| [core-04](bug-core-04.md) | LOSS | fixed | `TestCopiesOfADeletedBucketCanBeRestoredAndPurged` (test/simulation) |
 | [drain-01](bug-drain-01.md) | LOSS | fixed | `TestFirstDeferredIsTheOldestChangeOfABatch` in `internal/replication` |
 | [drain-03](bug-drain-03.md) | LOSS | fixed | `TestUploadTimeoutNeedsTheLeaseAndTheMajorityClock` (internal/maintenance) |
 | [drain-08](bug-drain-08.md) | LOSS | fixed | `TestFirstDeferredIsTheOldestChangeOfABatch` in `internal/replication` |
-| [drain-K10](bug-drain-K10.md) | LOSS | fixed | `TestRetentionIgnoresAMinorityOfWrongClocks` (internal/tools/simulation) |
+| [drain-K10](bug-drain-K10.md) | LOSS | fixed | `TestRetentionIgnoresAMinorityOfWrongClocks` (test/simulation) |
 | [fencing-01](bug-fencing-01.md) | LOSS | fixed | `TestReturningClusterKeepsItsMovedReplicas` (internal/control/coordinator) |
 | [fencing-08](bug-fencing-08.md) | LOSS | fixed | `TestUnmergedBucketDoesNotCountAsDeleted` (internal/control) |
 | [fencing-11](bug-fencing-11.md) | LOSS | fixed | `TestRollbackWaitsForTheOtherHolderIfThePeerWasAbsent`, `TestVoteFloorOutlastsTheAbsenceOfItsSource` (internal/multiraft) |
-| [fencing-11-window](bug-fencing-11-window.md) | LOSS | fixed | `TestRollbackWithoutWatermarkWaitsForTheAbsentReplica`, `TestRollbackToAGracefulStopWaitsForTheOtherHolder` (internal/multiraft), `TestRollbackDirectlyAfterTheFailureOfAPeerLosesNoWrite` (internal/tools/simulation) |
+| [fencing-11-window](bug-fencing-11-window.md) | LOSS | fixed | `TestRollbackWithoutWatermarkWaitsForTheAbsentReplica`, `TestRollbackToAGracefulStopWaitsForTheOtherHolder` (internal/multiraft), `TestRollbackDirectlyAfterTheFailureOfAPeerLosesNoWrite` (test/simulation) |
 | [fencing-12](bug-fencing-12.md) | LOSS | fixed | `TestRestartedBareQuorumOfControlVotersWaitsForAnotherVoter` (internal/multiraft) |
 | [fencing-12-partition](bug-fencing-12-partition.md) | LOSS | fixed | `TestControlRollbackBesidePartitionedVotersLosesNothing` (internal/multiraft) |
 | [fix1-02](bug-fix1-02.md) | LOSS | fixed | `TestLaterAttemptOfAWriteProbesAgain` (internal/s3) |
-| [fix14-02](bug-fix14-02.md) | LOSS | fixed | `TestRestoreRefusesOnlyTheShardWhoseSourceHasALostBody` (internal/tools/simulation) |
-| [fix17-01](bug-fix17-01.md) | LOSS | fixed | `TestRestoreRefusesALostBodyAfterARestartOfItsSource` (internal/tools/simulation), `TestRescanIsPendingUntilAWholePassEnds` (internal/storage/scrub) |
+| [fix14-02](bug-fix14-02.md) | LOSS | fixed | `TestRestoreRefusesOnlyTheShardWhoseSourceHasALostBody` (test/simulation) |
+| [fix17-01](bug-fix17-01.md) | LOSS | fixed | `TestRestoreRefusesALostBodyAfterARestartOfItsSource` (test/simulation), `TestRescanIsPendingUntilAWholePassEnds` (internal/storage/scrub) |
 | [fix19-01](bug-fix19-01.md) | LOSS | fixed | `TestRecentDrainCountsAsRetainedCopiesBeforeTheyAreCounted` (internal/control) |
 | [fix19-02](bug-fix19-02.md) | LOSS | fixed | `TestRecentDrainCountsAsRetainedCopiesBeforeTheyAreCounted` (internal/control) |
-| [fix31-01](bug-fix31-01.md) | LOSS | fixed | `TestReplicaThatReturnsToARolledBackGroupDoesNotDiverge`, `TestAssignedReplicaThatTheBackupsLackDoesNotDiverge`, `TestRestartBesideALeaderChangesNoTerm` (internal/multiraft), `TestStandbyReplicaThatMissedTheReconciliationLosesNoLaterWrite` (internal/tools/simulation) |
+| [fix31-01](bug-fix31-01.md) | LOSS | fixed | `TestReplicaThatReturnsToARolledBackGroupDoesNotDiverge`, `TestAssignedReplicaThatTheBackupsLackDoesNotDiverge`, `TestRestartBesideALeaderChangesNoTerm` (internal/multiraft), `TestStandbyReplicaThatMissedTheReconciliationLosesNoLaterWrite` (test/simulation) |
 | [fix31-01-moved](bug-fix31-01-moved.md) | LOSS | fixed | `TestReplicaThatJoinedAfterTheBackupsDoesNotDiverge` (internal/multiraft) |
 | [fix33-01](bug-fix33-01.md) | LOSS | fixed | `TestCurrentDiskThatReplacesItsBackupDoesNotDiverge` (internal/multiraft) |
 | [fix4-01](bug-fix4-01.md) | LOSS | fixed | `TestMergeAwaitsTheSuccessorOfTheWitness` (internal/control) |
@@ -227,19 +227,19 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [fixes7-01](bug-fixes7-01.md) | LOSS | fixed | `TestRestoredReplicaOfAShardIsNotConfirmedUnderTheMembershipOfACheckpoint` (internal/multiraft) |
 | [fixes7-02](bug-fixes7-02.md) | LOSS | fixed | `TestRestoredReplicaBesideAnEmptyOneIsCheckedByLateWatermarks` (internal/multiraft) |
 | [lead4-unreconciled-expiry](bug-lead4-unreconciled-expiry.md) | LOSS | fixed | `TestStaleVersionDoesNotExpireTheVersionBeneathIt` (internal/maintenance) |
-| [lead5-02](bug-lead5-02.md) | LOSS | fixed | `TestRepeatedDeletionUndoesNoLaterChange` (internal/control), `TestRevivedBucketIsKeptAfterALaterCreateBucket` (internal/tools/simulation) |
-| [lifecycle-01](bug-lifecycle-01.md) | LOSS | fixed | `TestSlowClockDoesNotAgeNewUploads` (internal/tools/simulation) |
-| [lifecycle-02](bug-lifecycle-02.md) | LOSS | fixed | `TestRevivedBucketWithUploadsStaysPrivateAndIsReported` (internal/tools/simulation) |
+| [lead5-02](bug-lead5-02.md) | LOSS | fixed | `TestRepeatedDeletionUndoesNoLaterChange` (internal/control), `TestRevivedBucketIsKeptAfterALaterCreateBucket` (test/simulation) |
+| [lifecycle-01](bug-lifecycle-01.md) | LOSS | fixed | `TestSlowClockDoesNotAgeNewUploads` (test/simulation) |
+| [lifecycle-02](bug-lifecycle-02.md) | LOSS | fixed | `TestRevivedBucketWithUploadsStaysPrivateAndIsReported` (test/simulation) |
 | [lifecycle-03](bug-lifecycle-03.md) | LOSS | fixed | `TestExpiryNeedsTheNewerVersionsThatTheScanSaw` (internal/maintenance) |
-| [operator-02](bug-operator-02.md) | LOSS | fixed | `TestEmptyDataDirectoriesDoNotAttachUsedPackDisks` (internal/tools/simulation) |
-| [operator-07](bug-operator-07.md) | LOSS | fixed | `TestRetentionStartsAfterTheDrain` (internal/tools/simulation) |
-| [operator-09](bug-operator-09.md) | LOSS | fixed | `TestRestoreWithoutWriteOffKeepsRetainedCopies` (internal/tools/simulation) |
+| [operator-02](bug-operator-02.md) | LOSS | fixed | `TestEmptyDataDirectoriesDoNotAttachUsedPackDisks` (test/simulation) |
+| [operator-07](bug-operator-07.md) | LOSS | fixed | `TestRetentionStartsAfterTheDrain` (test/simulation) |
+| [operator-09](bug-operator-09.md) | LOSS | fixed | `TestRestoreWithoutWriteOffKeepsRetainedCopies` (test/simulation) |
 | [operator-11](bug-operator-11.md) | LOSS | fixed | `TestReturningClusterKeepsItsMovedReplicas` (internal/control/coordinator) |
 | [operator-12](bug-operator-12.md) | LOSS | fixed | `TestMergeKeepsTheLatestChangeOfEachRegisterInAnyOrderOfNodes` (internal/control) |
-| [operator-13](bug-operator-13.md) | LOSS | fixed | `TestRestoreRefusesASourceWithoutAQuorum` (internal/tools/simulation) |
-| [ops-03](bug-ops-03.md) | LOSS | fixed | `TestRevivedBucketKeepsItsOpenUploads` (internal/tools/simulation) |
-| [ops-04](bug-ops-04.md) | LOSS | fixed | `TestOldDisksThatReturnBeforeTheWitnessAreRejected`, `TestOldDisksThatReturnBeforeTheOnlyCurrentVoterAreRejected` (internal/tools/simulation) |
-| [ops-06](bug-ops-06.md) | LOSS | fixed | `TestControlRecoveryNeedsAMajorityOfThePrimary` (internal/tools/simulation) |
+| [operator-13](bug-operator-13.md) | LOSS | fixed | `TestRestoreRefusesASourceWithoutAQuorum` (test/simulation) |
+| [ops-03](bug-ops-03.md) | LOSS | fixed | `TestRevivedBucketKeepsItsOpenUploads` (test/simulation) |
+| [ops-04](bug-ops-04.md) | LOSS | fixed | `TestOldDisksThatReturnBeforeTheWitnessAreRejected`, `TestOldDisksThatReturnBeforeTheOnlyCurrentVoterAreRejected` (test/simulation) |
+| [ops-06](bug-ops-06.md) | LOSS | fixed | `TestControlRecoveryNeedsAMajorityOfThePrimary` (test/simulation) |
 | [record-12](bug-record-12.md) | LOSS | fixed | `TestMergeKeepsTheUsersAndKeysOfBothGroups` (internal/control) |
 | [record4-01](bug-record4-01.md) | LOSS | fixed | `TestDeleteUnusedBucketSeesUploadThatRacesItsStart` (internal/gateway) |
 | [recovery-02](bug-recovery-02.md) | LOSS | fixed | `TestMergeTakesEveryMergedField` (internal/control) |
@@ -249,17 +249,17 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [restore7-01](bug-restore7-01.md) | LOSS | fixed | `TestRestoredVoterBesideAnEmptyWitnessWaitsForTheCurrentVoter` (test/simulation) |
 | [restore7-02](bug-restore7-02.md) | LOSS | fixed | `TestRestoredReplicaBesideAnEmptyOneStartsNoShardWithIncompleteWatermarks` (internal/multiraft) |
 | [retention-01](bug-retention-01.md) | LOSS | fixed | `TestUploadAfterPurgeGetsAnEntryOfItsOwnEpoch` in `internal/shard` |
-| [retention-03](bug-retention-03.md) | LOSS | fixed | `TestReplay` (internal/tools/keysearch), for the copy's position; none for the race |
-| [retention-06](bug-retention-06.md) | LOSS | fixed | `TestCopyReportsTheDrainStateOfItsSource` (internal/tools/simulation) |
+| [retention-03](bug-retention-03.md) | LOSS | fixed | `TestReplay` (test/keysearch), for the copy's position; none for the race |
+| [retention-06](bug-retention-06.md) | LOSS | fixed | `TestCopyReportsTheDrainStateOfItsSource` (test/simulation) |
 | [sdk-03](bug-sdk-03.md) | LOSS | fixed | `TestResumedNodeDropsWritesAbandonedInAnEarlierEpoch` (test/scenario), `TestStalledProbeDetectsAClose` (internal/s3) |
 | [storage-07](bug-storage-07.md) | LOSS | fixed | `TestBodyOfAnEditedRowIsServedAndReusedOnlyIfItIsTheSame` (internal/storage/rowstore) |
 | [storage-K01](bug-storage-K01.md) | LOSS | fixed | `TestShardWhoseLastEntryIsDamagedOnEveryCopyServesNoRead` (internal/multiraft) |
 | [storage-K05](bug-storage-K05.md) | LOSS | fixed | `TestUnreadablePageCostsOnlyItsRecords` (internal/storage/segmentlog) |
 | [undo7-03](bug-undo7-03.md) | LOSS | fixed | `TestUndoThatFillsTheDisksEvictsNoneOfItsSources`, `TestUndoPausesTheEvictionForALimitedTime` (test/simulation) |
-| [units-07](bug-units-07.md) | LOSS | fixed | `TestReplay` (internal/tools/keysearch) |
+| [units-07](bug-units-07.md) | LOSS | fixed | `TestReplay` (test/keysearch) |
 | [votes7-02](bug-votes7-02.md) | LOSS | fixed | `TestControlVotersAreNotConfirmedUnderTheMembershipOfTheirCheckpoint` (internal/multiraft) |
-| [21.8](bug-21.8.md) | SECURITY | fixed | `TestCompactErasesPurgedKeysFromTheDrainLog` (internal/tools/simulation) |
-| [22.10](bug-22.10.md) | SECURITY | fixed | `TestRevivedBucketWithUploadsStaysPrivateAndIsReported` (internal/tools/simulation) |
+| [21.8](bug-21.8.md) | SECURITY | fixed | `TestCompactErasesPurgedKeysFromTheDrainLog` (test/simulation) |
+| [22.10](bug-22.10.md) | SECURITY | fixed | `TestRevivedBucketWithUploadsStaysPrivateAndIsReported` (test/simulation) |
 | [23.1](bug-23.1.md) | SECURITY | fixed | `TestProtocol/HealthCheckMethods` (test/protocol) |
 | [23.2](bug-23.2.md) | SECURITY | fixed | `TestProtocol/OnlyOwnerManagesPolicy` (test/protocol) |
 | [23.3](bug-23.3.md) | SECURITY | fixed | `TestProtocol/UploadGrantsNothing` (test/protocol) |
@@ -269,142 +269,142 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [access7-01](bug-access7-01.md) | SECURITY | fixed | `TestReplay`, "a self-copy publishes the upload that follows a removal" and "a self-copy publishes the successor of a removed null version" (test/keysearch) |
 | [access7-02](bug-access7-02.md) | SECURITY | fixed, for the two minutes of [replaced state](replaced-state.md) | `TestSelfCopyDoesNotRestateTheGrantsOfAPurgedObject` (test/simulation); `TestReplay` (test/keysearch) |
 | [admin2-01-recent-key](bug-admin2-01-recent-key.md) | SECURITY | fixed | `TestForcedFailoverRecoversTheRevocationOfARecentKeyOfTheFirstRelease`, `TestForcedFailoverIntersectsTheUnorderedBucketPermissionsOfTheFirstRelease` (internal/control) |
-| [admin6-01](bug-admin6-01.md) | SECURITY | fixed | `TestCopyWaitsForUploadsAfterItsScan`, `TestWriteOffCoversUploadsAfterTheScanOfACopy` (internal/tools/simulation) |
+| [admin6-01](bug-admin6-01.md) | SECURITY | fixed | `TestCopyWaitsForUploadsAfterItsScan`, `TestWriteOffCoversUploadsAfterTheScanOfACopy` (test/simulation) |
 | [client5-02](bug-client5-02.md) | SECURITY | fixed | `TestHeaderEditOfS3cmdPublishesNoUnshippedChange`, `TestHeaderEditOfS3cmdAcrossTheDrainPublishesNothing` (test/simulation); `TestHeaderEditsStayBeneathUnshippedChanges` (test/interop) |
 | [client5-04](bug-client5-04.md) | SECURITY | fixed | `TestPeerShowsNoEditFromAfterAVersionsReplacement`, `TestCeilingOutlastsAFailoverAndEndsWithALocalEdit` and the property `access` of `TestSearch` (test/keysearch) |
-| [core-03](bug-core-03.md) | SECURITY | fixed | `TestShareOfNullVersionDoesNotPublishPulledContent`, `TestSelfCopyDoesNotUndoThePulledRevocation` (internal/tools/simulation) |
+| [core-03](bug-core-03.md) | SECURITY | fixed | `TestShareOfNullVersionDoesNotPublishPulledContent`, `TestSelfCopyDoesNotUndoThePulledRevocation` (test/simulation) |
 | [edits7-01](bug-edits7-01.md) | SECURITY | fixed | `TestHeaderEditOfS3cmdAcrossASwitchoverPublishesNothing` (test/simulation) |
 | [edits7-03](bug-edits7-03.md) | SECURITY | fixed | `TestLongMultipartSelfCopyKeepsARevocationThatDrainsBeforeItsCompletion` (test/simulation) |
 | [fencing-03](bug-fencing-03.md) | SECURITY | fixed | `TestLostDeletionsAreRecoveredInAnyOrderOfNodes` (internal/control) |
 | [fencing-04](bug-fencing-04.md) | SECURITY | fixed | `TestPermissionChangeFencesNodesThatLackIt` (internal/control/coordinator) |
-| [fix1-04](bug-fix1-04.md) | SECURITY | fixed | `TestVersionedSelfCopyRefusesTheDateOfAnUnshippedUpload` (internal/tools/simulation) |
-| [fix10-01](bug-fix10-01.md) | SECURITY | fixed | `TestReplay` and `TestSearch/sibling-conditions` (internal/tools/keysearch) |
-| [fix10-02](bug-fix10-02.md) | SECURITY | fixed | `TestReplay` and `TestSearch/sibling-tags` (internal/tools/keysearch) |
+| [fix1-04](bug-fix1-04.md) | SECURITY | fixed | `TestVersionedSelfCopyRefusesTheDateOfAnUnshippedUpload` (test/simulation) |
+| [fix10-01](bug-fix10-01.md) | SECURITY | fixed | `TestReplay` and `TestSearch/sibling-conditions` (test/keysearch) |
+| [fix10-02](bug-fix10-02.md) | SECURITY | fixed | `TestReplay` and `TestSearch/sibling-tags` (test/keysearch) |
 | [fix11-01](bug-fix11-01.md) | SECURITY | fixed | `TestBoundEditOfMultipartUploadGrantsNothingOnSelfCopy` and `TestBoundEditDoesNotReachMultipartUploadWithSameMD5` (internal/shard) |
-| [fix11-02](bug-fix11-02.md) | SECURITY | fixed | `TestReplay` and `TestSearch/bound-copies` (internal/tools/keysearch) |
-| [fix11-03](bug-fix11-03.md) | SECURITY | fixed | `TestEditWithDateConditionKeepsTagsOfSibling` (internal/tools/keysearch), `TestPolicyMustAcceptEveryTagSet` (internal/policy) |
-| [fix15-03-dated-copy](bug-fix15-03-dated-copy.md) | SECURITY | fixed | `TestSelfCopyWithDateConditionKeepsTagsOfSibling` (internal/shard), `TestSearch/tagging-copies` (internal/tools/keysearch) |
+| [fix11-02](bug-fix11-02.md) | SECURITY | fixed | `TestReplay` and `TestSearch/bound-copies` (test/keysearch) |
+| [fix11-03](bug-fix11-03.md) | SECURITY | fixed | `TestEditWithDateConditionKeepsTagsOfSibling` (test/keysearch), `TestPolicyMustAcceptEveryTagSet` (internal/bucket/policy) |
+| [fix15-03-dated-copy](bug-fix15-03-dated-copy.md) | SECURITY | fixed | `TestSelfCopyWithDateConditionKeepsTagsOfSibling` (internal/shard), `TestSearch/tagging-copies` (test/keysearch) |
 | [fix15-03-multipart](bug-fix15-03-multipart.md) | SECURITY | fixed | `TestBoundTagEditReachesMultipartUploadWithSameETag` (internal/shard) |
-| [fix15-sibling-order](bug-fix15-sibling-order.md) | SECURITY | fixed | `TestReplay` (internal/tools/keysearch) |
+| [fix15-sibling-order](bug-fix15-sibling-order.md) | SECURITY | fixed | `TestReplay` (test/keysearch) |
 | [fix18-01](bug-fix18-01.md) | SECURITY | fixed | `TestSkippedEpochsHoldUpEveryOlderBucket` (internal/control) |
 | [fix19-03](bug-fix19-03.md) | SECURITY | fixed | `TestBucketThatIsMergedAfterAWriteOffIsNotPublic` (internal/control) |
-| [fix20-02](bug-fix20-02.md) | SECURITY | fixed | `TestCopyOfAlternativeTagsNeedsPermissionToReadTags` (internal/tools/keysearch) |
-| [fix20-grantee-copy](bug-fix20-grantee-copy.md) | SECURITY | fixed | `TestGranteeCopyKeepsRestrictionsOfSibling` (internal/tools/keysearch) |
+| [fix20-02](bug-fix20-02.md) | SECURITY | fixed | `TestCopyOfAlternativeTagsNeedsPermissionToReadTags` (test/keysearch) |
+| [fix20-grantee-copy](bug-fix20-grantee-copy.md) | SECURITY | fixed | `TestGranteeCopyKeepsRestrictionsOfSibling` (test/keysearch) |
 | [fix20-grantee-copy-source](bug-fix20-grantee-copy-source.md) | SECURITY | fixed | `TestGranteeCopyKeepsRestrictionsOfSource` (test/keysearch); `TestGranteeOnlyRevokesUntilTheKeyIsSettled` (test/simulation) |
 | [fix23-01](bug-fix23-01.md) | SECURITY | fixed | `TestBucketThatIsMergedAfterAWriteOffIsNotPublic` (internal/control) |
 | [fix25-02](bug-fix25-02.md) | SECURITY | fixed | `TestEditOfGranteeCopyKeepsRestrictionsOfSibling` (test/keysearch) |
-| [fix28-01](bug-fix28-01.md) | SECURITY | fixed | `TestSelfCopyThatNamesThePulledVersionHasItsOwnACL` (internal/tools/simulation) |
+| [fix28-01](bug-fix28-01.md) | SECURITY | fixed | `TestSelfCopyThatNamesThePulledVersionHasItsOwnACL` (test/simulation) |
 | [fix29-01](bug-fix29-01.md) | SECURITY | fixed | `TestDeletesAndRevocationsOvertakeUrgentBodies` (internal/replication) |
-| [fix3-01](bug-fix3-01.md) | SECURITY | fixed | `TestEditRefusesASharedDate` (internal/tools/simulation) |
-| [fix32-01](bug-fix32-01.md) | SECURITY | fixed | `TestSuspendedSelfCopyDoesNotPublishWhatItPulls`, `TestVersionedSelfCopyFailsIfItsPullReplacesTheNullVersion` (internal/tools/simulation) |
-| [fix32-02](bug-fix32-02.md) | SECURITY | fixed | `TestSelfCopyThatRejectsTheUnpulledVersionHasItsOwnACL` (internal/tools/simulation) |
+| [fix3-01](bug-fix3-01.md) | SECURITY | fixed | `TestEditRefusesASharedDate` (test/simulation) |
+| [fix32-01](bug-fix32-01.md) | SECURITY | fixed | `TestSuspendedSelfCopyDoesNotPublishWhatItPulls`, `TestVersionedSelfCopyFailsIfItsPullReplacesTheNullVersion` (test/simulation) |
+| [fix32-02](bug-fix32-02.md) | SECURITY | fixed | `TestSelfCopyThatRejectsTheUnpulledVersionHasItsOwnACL` (test/simulation) |
 | [fix34-01](bug-fix34-01.md) | SECURITY | fixed | `TestStandbyEnforcesUnpulledPendingRecordOnlyAfterBeingPrimary` (internal/shard) |
 | [fix34-02](bug-fix34-02.md) | SECURITY | fixed | `TestLaterPublicUploadDoesNotPublishRevokedContent` (test/simulation), `TestCeilingEndsWithTheBodyAndIsCollected` (internal/shard), the property `denial` of `TestSearch` (test/keysearch) |
-| [fix35-02](bug-fix35-02.md) | SECURITY | fixed | `TestSelfCopyOfANoncurrentNullVersionFailsOnlyIfItsPullReplacesIt` (internal/tools/simulation) |
+| [fix35-02](bug-fix35-02.md) | SECURITY | fixed | `TestSelfCopyOfANoncurrentNullVersionFailsOnlyIfItsPullReplacesIt` (test/simulation) |
 | [fix37-01](bug-fix37-01.md) | SECURITY | fixed | `TestSelfCopyOfANullVersionBeneathAMarkerFailsIfItsPullReplacesIt` (test/simulation) |
-| [fix8-01](bug-fix8-01.md) | SECURITY | fixed | `TestReplay` and `TestSearch/sibling-edits` (internal/tools/keysearch) |
-| [fix8-01-sibling-edit](bug-fix8-01-sibling-edit.md) | SECURITY | fixed | `TestBoundRevocationReachesUnshippedSelfCopy` (internal/shard), `TestReplay` (internal/tools/keysearch) |
-| [fix9-02](bug-fix9-02.md) | SECURITY | fixed | `TestReplay` and `TestSearch/sibling-grants` (internal/tools/keysearch) |
+| [fix8-01](bug-fix8-01.md) | SECURITY | fixed | `TestReplay` and `TestSearch/sibling-edits` (test/keysearch) |
+| [fix8-01-sibling-edit](bug-fix8-01-sibling-edit.md) | SECURITY | fixed | `TestBoundRevocationReachesUnshippedSelfCopy` (internal/shard), `TestReplay` (test/keysearch) |
+| [fix9-02](bug-fix9-02.md) | SECURITY | fixed | `TestReplay` and `TestSearch/sibling-grants` (test/keysearch) |
 | [guards-01](bug-guards-01.md) | SECURITY | fixed | `TestProtocol/RevokedKeyChangesNoSetting` (test/protocol) |
 | [guards-03](bug-guards-03.md) | SECURITY | fixed | `TestHeaderCannotOverridePresignedDigest` (internal/s3/auth) |
 | [guards-04](bug-guards-04.md) | SECURITY | fixed | `TestFieldsOfVersion2CannotBeJoined` (internal/s3/auth) |
-| [guards-06](bug-guards-06.md) | SECURITY | fixed | `TestReplay` (internal/tools/keysearch), for the added version; none for the policy |
+| [guards-06](bug-guards-06.md) | SECURITY | fixed | `TestReplay` (test/keysearch), for the added version; none for the policy |
 | [guards-07](bug-guards-07.md) | SECURITY | fixed | `TestProtocol/PresignedLength` (test/protocol) |
 | [guards-08](bug-guards-08.md) | SECURITY | fixed | `TestProtocol/OwnershipChangeStopsUpload` (test/protocol) |
-| [guards-09](bug-guards-09.md) | SECURITY | fixed | `TestCompactErasesTagsThatABoundEditReplaced` (internal/tools/simulation), `TestUnboundValuesAreErasedWhetherTheEditPrecedesOrFollowsTheScan` (internal/shard) |
-| [guards-10](bug-guards-10.md) | SECURITY | fixed | `TestDenialReportsAPullOnlyToPermittedReaders` (internal/tools/simulation) |
+| [guards-09](bug-guards-09.md) | SECURITY | fixed | `TestCompactErasesTagsThatABoundEditReplaced` (test/simulation), `TestUnboundValuesAreErasedWhetherTheEditPrecedesOrFollowsTheScan` (internal/shard) |
+| [guards-10](bug-guards-10.md) | SECURITY | fixed | `TestDenialReportsAPullOnlyToPermittedReaders` (test/simulation) |
 | [guards-11](bug-guards-11.md) | SECURITY | fixed | `TestProtocol/LaterUserInheritsNothing` (test/protocol) |
-| [guards-12](bug-guards-12.md) | SECURITY | fixed | `TestDrainPublishesNoObjectUnderADeletedPolicy` (internal/tools/simulation) |
+| [guards-12](bug-guards-12.md) | SECURITY | fixed | `TestDrainPublishesNoObjectUnderADeletedPolicy` (test/simulation) |
 | [hist-09](bug-hist-09.md) | SECURITY | fixed | `TestGrantSparesAVersionBeneathAnUnreadTarget`, `TestPullGrantsNothingBeneathAnUnreadTarget`, `TestGrantWaitsForAnUnreadRemoval` (internal/replication) |
 | [history-04](bug-history-04.md) | SECURITY | fixed | `TestDelayedSelfCopyInheritsACollectedKeyEdit` (internal/shard) |
 | [history-05](bug-history-05.md) | SECURITY | fixed | `TestDelayedSelfCopyInheritsAKeyEditThatArrivesOverwritten` (internal/shard) |
 | [late-policy](bug-late-policy.md) | SECURITY | fixed | `TestDelayedChangeDoesNotReplaceALaterOne`, `TestDelayedChangeDoesNotCommitInALaterEpoch` (internal/control) |
-| [lead4-removed-source](bug-lead4-removed-source.md) | SECURITY | fixed | `TestReplay` (internal/tools/keysearch) |
+| [lead4-removed-source](bug-lead4-removed-source.md) | SECURITY | fixed | `TestReplay` (test/keysearch) |
 | [lead4-stable-edit](bug-lead4-stable-edit.md) | SECURITY | fixed | `TestSurvivorEditsNamedVersionAtTheStableVersion` (internal/shard) |
 | [leads2-01](bug-leads2-01.md) | SECURITY | fixed | `TestRenamedBucketBlocksPublicAccessAtClusterVersion2` (internal/control) |
-| [operator-08](bug-operator-08.md) | SECURITY | fixed | `TestRestoreFromARestoredPeerRevivesNoPurgedCopy` (internal/tools/simulation) |
-| [ops-01](bug-ops-01.md) | SECURITY | fixed | `TestForcedFailoverRetainsDeletedObjectsOnlyOfVersionedBuckets` (internal/tools/simulation) |
-| [ops-07](bug-ops-07.md) | SECURITY | fixed | `TestIntactNodesNeverJoinASecondHistory` (internal/tools/simulation) |
-| [record2-02](bug-record2-02.md) | SECURITY | fixed | `TestReplay` and `TestSearch/siblings` (internal/tools/keysearch) |
-| [record2-03](bug-record2-03.md) | SECURITY | fixed | `TestRecreatedBucketUndoesNoDeleteUnderItsName` (internal/tools/simulation) |
-| [record2-05](bug-record2-05.md) | SECURITY | fixed | `TestReplay` and `TestSearch/null-removals` (internal/tools/keysearch) |
+| [operator-08](bug-operator-08.md) | SECURITY | fixed | `TestRestoreFromARestoredPeerRevivesNoPurgedCopy` (test/simulation) |
+| [ops-01](bug-ops-01.md) | SECURITY | fixed | `TestForcedFailoverRetainsDeletedObjectsOnlyOfVersionedBuckets` (test/simulation) |
+| [ops-07](bug-ops-07.md) | SECURITY | fixed | `TestIntactNodesNeverJoinASecondHistory` (test/simulation) |
+| [record2-02](bug-record2-02.md) | SECURITY | fixed | `TestReplay` and `TestSearch/siblings` (test/keysearch) |
+| [record2-03](bug-record2-03.md) | SECURITY | fixed | `TestRecreatedBucketUndoesNoDeleteUnderItsName` (test/simulation) |
+| [record2-05](bug-record2-05.md) | SECURITY | fixed | `TestReplay` and `TestSearch/null-removals` (test/keysearch) |
 | [record6-03](bug-record6-03.md) | SECURITY | fixed | `TestPulledPendingRecordIsEnforcedAfterFailback` (internal/replication), `TestStandbyEnforcesUnpulledPendingRecordOnlyAfterBeingPrimary` (internal/shard) |
-| [retention-02](bug-retention-02.md) | SECURITY | fixed | `TestSelfCopyOfAGranteeDoesNotPublishAnUnshippedUpload` (internal/tools/simulation) |
-| [s3-01](bug-s3-01.md) | SECURITY | fixed | `TestConcurrentChangeDoesNotUndoARevocation`, `TestConcurrentChangesDoNotCombineGrantsWithDisabledACLs`, `TestSwitchoverDropsAbandonedBucketChange` (internal/tools/simulation), `TestDeletionDoesNotOutlastTheRevocationOfItsPermission` (internal/control) |
+| [retention-02](bug-retention-02.md) | SECURITY | fixed | `TestSelfCopyOfAGranteeDoesNotPublishAnUnshippedUpload` (test/simulation) |
+| [s3-01](bug-s3-01.md) | SECURITY | fixed | `TestConcurrentChangeDoesNotUndoARevocation`, `TestConcurrentChangesDoNotCombineGrantsWithDisabledACLs`, `TestSwitchoverDropsAbandonedBucketChange` (test/simulation), `TestDeletionDoesNotOutlastTheRevocationOfItsPermission` (internal/control) |
 | [s3-02](bug-s3-02.md) | SECURITY | fixed | `TestProtocol/OwnershipControlsTransferNoObject` (test/protocol) |
 | [s3-03](bug-s3-03.md) | SECURITY | fixed | `TestProtocol/TagInAnotherCaseGrantsNothing` (test/protocol) |
 | [s3-04](bug-s3-04.md) | SECURITY | fixed | `TestProtocol/LifecycleCannotBypassDenyOfAbortsOrVersions` (test/protocol) |
-| [storage-04](bug-storage-04.md) | SECURITY | fixed | `TestCompactErasesNamesThatNoDrainListed` (internal/tools/simulation) |
+| [storage-04](bug-storage-04.md) | SECURITY | fixed | `TestCompactErasesNamesThatNoDrainListed` (test/simulation) |
 | [storage-09](bug-storage-09.md) | SECURITY | fixed | `TestCompactLogPrunesTheBodyListOfAMissingSegment` (internal/storage/rowstore) |
 | [undo7-01](bug-undo7-01.md) | SECURITY | fixed | `TestPurgeDuringAnUndoLeavesNoObject` (test/simulation), `TestContentIsNotWrittenBackAfterItsPurge` (internal/shard) |
 | [undo7-02](bug-undo7-02.md) | SECURITY | fixed | `TestUndoRestoresTheNewestTagsOfBothClusters`, `TestUndoPublishesNothingThroughATag` (test/simulation) |
 | [units-02](bug-units-02.md) | SECURITY | fixed | `TestDelayedSelfCopyInheritsAStableRevocation` (internal/shard) |
-| [units-08](bug-units-08.md) | SECURITY | fixed | `TestReplay` (internal/tools/keysearch) |
-| [units-09](bug-units-09.md) | SECURITY | fixed | `TestReplay` (internal/tools/keysearch) |
-| [units-10](bug-units-10.md) | SECURITY | fixed | `TestReplay` (internal/tools/keysearch) |
-| [units-11](bug-units-11.md) | SECURITY | fixed | `TestReplay` (internal/tools/keysearch) |
+| [units-08](bug-units-08.md) | SECURITY | fixed | `TestReplay` (test/keysearch) |
+| [units-09](bug-units-09.md) | SECURITY | fixed | `TestReplay` (test/keysearch) |
+| [units-10](bug-units-10.md) | SECURITY | fixed | `TestReplay` (test/keysearch) |
+| [units-11](bug-units-11.md) | SECURITY | fixed | `TestReplay` (test/keysearch) |
 | [22.1](bug-22.1.md) | WRONG | fixed | `TestPullShowsNoRemovedVersion` (internal/replication) |
-| [22.11](bug-22.11.md) | WRONG | fixed | `TestUploadCreationChecksTheCurrentVersion` (internal/tools/simulation) |
+| [22.11](bug-22.11.md) | WRONG | fixed | `TestUploadCreationChecksTheCurrentVersion` (test/simulation) |
 | [22.12](bug-22.12.md) | WRONG | fixed | `TestDateOfADeletedBucketDoesNotValidateInItsSuccessor` (internal/control) |
-| [22.2](bug-22.2.md) | WRONG | fixed | `TestReplay` (internal/tools/keysearch) |
-| [22.3](bug-22.3.md) | WRONG | fixed | `TestReplay` (internal/tools/keysearch) |
-| [22.4](bug-22.4.md) | WRONG | fixed | `TestReplay` (internal/tools/keysearch) |
+| [22.2](bug-22.2.md) | WRONG | fixed | `TestReplay` (test/keysearch) |
+| [22.3](bug-22.3.md) | WRONG | fixed | `TestReplay` (test/keysearch) |
+| [22.4](bug-22.4.md) | WRONG | fixed | `TestReplay` (test/keysearch) |
 | [22.5](bug-22.5.md) | WRONG | fixed | `TestPullIncludesKeyEdits` (internal/replication) |
 | [22.6](bug-22.6.md) | WRONG | fixed | `TestUndeleteShowsNoRevokedVersion` (internal/replication) |
 | [22.7](bug-22.7.md) | WRONG | fixed | `TestPendingRecordDecidesConditionsUntilItMerges` (internal/replication) |
-| [22.9](bug-22.9.md) | WRONG | fixed | `TestReplay` (internal/tools/keysearch) |
-| [admin2-02](bug-admin2-02.md) | WRONG | fixed | `TestClusterThatHasLostEveryLogCannotBeForced` (internal/tools/simulation) |
-| [admin5-02](bug-admin5-02.md) | WRONG | fixed | `TestDrainReportDefaultsToTheOtherClusterAfterAForcedFailover` (internal/tools/simulation) |
+| [22.9](bug-22.9.md) | WRONG | fixed | `TestReplay` (test/keysearch) |
+| [admin2-02](bug-admin2-02.md) | WRONG | fixed | `TestClusterThatHasLostEveryLogCannotBeForced` (test/simulation) |
+| [admin5-02](bug-admin5-02.md) | WRONG | fixed | `TestDrainReportDefaultsToTheOtherClusterAfterAForcedFailover` (test/simulation) |
 | [admin5-05](bug-admin5-05.md) | WRONG | fixed | `TestPrimaryWithADeadShardFailsOverAndIsRestored` (test/operation) |
-| [admin6-02](bug-admin6-02.md) | WRONG | fixed | `TestRemovalHoldsACopyUntilALaterVersionHasShipped` (internal/replication), `TestCopyWaitsForUploadsAfterItsScan` (internal/tools/simulation), `TestRebuildTargetStaysFixedDuringContinuousWrites` (internal/control/coordinator) |
-| [admin6-03](bug-admin6-03.md) | WRONG | fixed | `TestCopyWaitsForUploadsAfterItsScan` (internal/tools/simulation) |
-| [apps-05](bug-apps-05.md) | WRONG | fixed | `TestPartCopyAcceptsADateThatHolds`, `TestCompletionRefusesPartsOfTwoContentsUnderOneDate` (internal/tools/simulation) |
-| [apps-06](bug-apps-06.md) | WRONG | fixed | `TestOneClockOfABareQuorumDatesNoWrite` (internal/tools/simulation) |
-| [client5-01](bug-client5-01.md) | WRONG | fixed | `TestHeaderEditThatNamesTheCurrentVersionStaysBeneathUnshippedChanges` (internal/tools/simulation) |
+| [admin6-02](bug-admin6-02.md) | WRONG | fixed | `TestRemovalHoldsACopyUntilALaterVersionHasShipped` (internal/replication), `TestCopyWaitsForUploadsAfterItsScan` (test/simulation), `TestRebuildTargetStaysFixedDuringContinuousWrites` (internal/control/coordinator) |
+| [admin6-03](bug-admin6-03.md) | WRONG | fixed | `TestCopyWaitsForUploadsAfterItsScan` (test/simulation) |
+| [apps-05](bug-apps-05.md) | WRONG | fixed | `TestPartCopyAcceptsADateThatHolds`, `TestCompletionRefusesPartsOfTwoContentsUnderOneDate` (test/simulation) |
+| [apps-06](bug-apps-06.md) | WRONG | fixed | `TestOneClockOfABareQuorumDatesNoWrite` (test/simulation) |
+| [client5-01](bug-client5-01.md) | WRONG | fixed | `TestHeaderEditThatNamesTheCurrentVersionStaysBeneathUnshippedChanges` (test/simulation) |
 | [client6-01](bug-client6-01.md) | WRONG | fixed | `TestSelfCopyThatRestatesTheMetadataWaitsUntilItCanRestore` (test/simulation) |
-| [client6-04](bug-client6-04.md) | WRONG | fixed | `TestBatchDeletionThatAFailoverInterruptsAnswers500`, `TestBatchDeletionContinuesAfterASwitchover` (internal/tools/simulation) |
+| [client6-04](bug-client6-04.md) | WRONG | fixed | `TestBatchDeletionThatAFailoverInterruptsAnswers500`, `TestBatchDeletionContinuesAfterASwitchover` (test/simulation) |
 | [client6-06](bug-client6-06.md) | WRONG | fixed | `TestTimeEditOfRcloneKeepsTheChecksumOfAnUnshippedUpload` (test/simulation); `TestSearch/digests` (test/keysearch) |
 | [clients-01](bug-clients-01.md) | WRONG | fixed | `TestNewProxySendsNothingToTheStandby` (internal/deploy) |
 | [clients-08](bug-clients-08.md) | WRONG | fixed | `TestCompletionComparesAReplacedPartByItsETag` (internal/gateway) |
-| [clients-09](bug-clients-09.md) | WRONG | fixed | `TestPartCopyRefusesTheDateOfAnUnshippedUpload`, `TestEditRefusesTheDateOfAnUnshippedUpload` (internal/tools/simulation) |
+| [clients-09](bug-clients-09.md) | WRONG | fixed | `TestPartCopyRefusesTheDateOfAnUnshippedUpload`, `TestEditRefusesTheDateOfAnUnshippedUpload` (test/simulation) |
 | [drain-02](bug-drain-02.md) | WRONG | fixed | `TestCompletionReplacesThePeersCompletion` (internal/shard) |
 | [drain-07](bug-drain-07.md) | WRONG | fixed | `TestAbortedUploadStaysEnded` (internal/shard) |
-| [drain-K18](bug-drain-K18.md) | WRONG | fixed | `TestSearch` (internal/tools/keysearch), with `-search.events 1`; no dedicated test |
+| [drain-K18](bug-drain-K18.md) | WRONG | fixed | `TestSearch` (test/keysearch), with `-search.events 1`; no dedicated test |
 | [fencing-02](bug-fencing-02.md) | WRONG | fixed | `TestReplacedGroupStaysFencedWithoutVotersInTheForcedCluster` (internal/control/coordinator) |
-| [fencing-07](bug-fencing-07.md) | WRONG | fixed | `TestForwardedListPartsShowsOnlyShippedParts` (internal/tools/simulation) |
+| [fencing-07](bug-fencing-07.md) | WRONG | fixed | `TestForwardedListPartsShowsOnlyShippedParts` (test/simulation) |
 | [fencing-09](bug-fencing-09.md) | WRONG | fixed | `TestReversedSwitchoverFails` (internal/control/coordinator) |
-| [fix14-01](bug-fix14-01.md) | WRONG | fixed | `TestPlaceholdersAreCountedAndRepairedWithoutARead` (internal/tools/simulation), `TestOnlyConsecutiveReadFailuresCountTowardAWriteOff` (internal/replication) |
+| [fix14-01](bug-fix14-01.md) | WRONG | fixed | `TestPlaceholdersAreCountedAndRepairedWithoutARead` (test/simulation), `TestOnlyConsecutiveReadFailuresCountTowardAWriteOff` (internal/replication) |
 | [fix2-02](bug-fix2-02.md) | WRONG | fixed | `TestForcedShardAppliesACollectedDeleteAfterShippingAnEditOfItsVersion` (internal/shard) |
 | [fix21-02](bug-fix21-02.md) | WRONG | fixed | `TestDateOfACoveredVersionDoesNotValidateAfterAFailbackBeforeTheDrain` (internal/shard) |
-| [fix28-02](bug-fix28-02.md) | WRONG | fixed | `TestHeaderEditFailsIfItsPullReplacesTheNamedVersion` (internal/tools/simulation) |
+| [fix28-02](bug-fix28-02.md) | WRONG | fixed | `TestHeaderEditFailsIfItsPullReplacesTheNamedVersion` (test/simulation) |
 | [fix28-03](bug-fix28-03.md) | WRONG | fixed | `TestBacklogIsKeptUntilTheReceiverHasItsFirstWatermarks` (internal/replication) |
 | [fix3-04](bug-fix3-04.md) | WRONG | fixed | `TestPurgesMoveADateAtMostOneSecondAhead` (internal/shard) |
 | [fix30-01](bug-fix30-01.md) | WRONG | fixed | `TestRebuildLosesTheResultsOfAWrittenOffEpoch` (internal/control) |
-| [fix35-01](bug-fix35-01.md) | WRONG | fixed | `TestHeaderEditThatRemovesExpiresStaysBeneathAnUnshippedUpload` (internal/tools/simulation) |
+| [fix35-01](bug-fix35-01.md) | WRONG | fixed | `TestHeaderEditThatRemovesExpiresStaysBeneathAnUnshippedUpload` (test/simulation) |
 | [fix4-02](bug-fix4-02.md) | WRONG | fixed | `TestPurgesMoveADateAtMostOneSecondAhead` (internal/shard) |
 | [fix6-03](bug-fix6-03.md) | WRONG | fixed | `TestSettledKeyDoesNotHideASimilarKeyOfAnotherBucket` (internal/replication) |
 | [force7-01](bug-force7-01.md) | WRONG | fixed | `TestNodeOnAnEmptyOrRestoredDiskDoesNotResumeTheReplacedControlGroup`, `TestRestartedControlGroupServesOnceEveryNodeOfAnEmptyStandbyAnswers` (test/simulation) |
-| [forced-empty](bug-forced-empty.md) | WRONG | fixed | `TestEmptyClusterCannotBeForced` (internal/tools/simulation) |
-| [forced-retired](bug-forced-retired.md) | WRONG | fixed | `TestClusterThatARebuildRetiredCannotBeForced`, `TestClusterWithSparesIsForcedOnceTheyAreConfirmedAsUnused` (internal/tools/simulation) |
-| [hist-04](bug-hist-04.md) | WRONG | fixed | `TestSelfCopyInTransitLabelsNoOtherVersion` (internal/tools/simulation) |
-| [hist-07](bug-hist-07.md) | WRONG | fixed | `TestRestoreFindsAVersionBeneathASelfCopy` (internal/tools/simulation) |
+| [forced-empty](bug-forced-empty.md) | WRONG | fixed | `TestEmptyClusterCannotBeForced` (test/simulation) |
+| [forced-retired](bug-forced-retired.md) | WRONG | fixed | `TestClusterThatARebuildRetiredCannotBeForced`, `TestClusterWithSparesIsForcedOnceTheyAreConfirmedAsUnused` (test/simulation) |
+| [hist-04](bug-hist-04.md) | WRONG | fixed | `TestSelfCopyInTransitLabelsNoOtherVersion` (test/simulation) |
+| [hist-07](bug-hist-07.md) | WRONG | fixed | `TestRestoreFindsAVersionBeneathASelfCopy` (test/simulation) |
 | [hist-10](bug-hist-10.md) | WRONG | fixed | `TestLegacySelfCopyConvergesWhenItsKeyEditMergesFirst` (internal/shard) |
 | [history-02](bug-history-02.md) | WRONG | fixed | `TestOpenUploadKeepsItsListedPart` (internal/shard) |
 | [history-03](bug-history-03.md) | WRONG | fixed | `TestNullVersionStaysTheTargetWhenVersioningBegins` (internal/gateway) |
 | [lead4-idempotence](bug-lead4-idempotence.md) | WRONG | fixed | `TestMergeCancelsEditBeneathBoundOneInOneStep` (internal/object) |
 | [lead5-05](bug-lead5-05.md) | WRONG | fixed | `TestUnlistedDiskIsAcceptedOnlyFromThePreviousRelease` (internal/node) |
-| [lead5-06](bug-lead5-06.md) | WRONG | fixed | `TestFirstErasureRetriesBeforeItDiscardsAManifest` (internal/tools/simulation) |
-| [lead6-first-seconds](bug-lead6-first-seconds.md) | WRONG | fixed | `TestPrimaryWipedBeforeItsFirstWatermarkServesNoEmptyStore` (internal/tools/simulation) |
+| [lead5-06](bug-lead5-06.md) | WRONG | fixed | `TestFirstErasureRetriesBeforeItDiscardsAManifest` (test/simulation) |
+| [lead6-first-seconds](bug-lead6-first-seconds.md) | WRONG | fixed | `TestPrimaryWipedBeforeItsFirstWatermarkServesNoEmptyStore` (test/simulation) |
 | [lifecycle-05](bug-lifecycle-05.md) | WRONG | fixed | `TestProtocol/RepeatedCompletionIsVerified`, `TestProtocol/OnlyInitiatorRepeatsCompletion` (test/protocol) |
 | [lifecycle-06](bug-lifecycle-06.md) | WRONG | fixed | `TestProtocol/HTTPTrailerIsNotIgnored` (test/protocol) |
 | [lifecycle-07](bug-lifecycle-07.md) | WRONG | fixed | `TestProtocol/PlusInCopySourceIsASpace` (test/protocol) |
 | [lifecycle-08](bug-lifecycle-08.md) | WRONG | fixed | `TestIdempotencyKeyDoesNotRepeatADelete` (internal/tools/devcluster) |
 | [operator-05](bug-operator-05.md) | WRONG | fixed | `TestLeavingNodeCannotBeAdded` (internal/control/coordinator) |
 | [operator-10](bug-operator-10.md) | WRONG | fixed | `TestVerifyComparesOpenUploads` (internal/admin) |
-| [ops-05](bug-ops-05.md) | WRONG | fixed | `TestDrainReportShowsAnEpochThatTheWinningGroupNeverKnew` (internal/tools/simulation) |
+| [ops-05](bug-ops-05.md) | WRONG | fixed | `TestDrainReportShowsAnEpochThatTheWinningGroupNeverKnew` (test/simulation) |
 | [ops-07-all-empty](bug-ops-07-all-empty.md) | WRONG | fixed | `TestEmptyInitialNodesServeNoEmptyStoreWhileAddedNodesAreDown`, `TestEmptyNodesStartADeploymentOnlyOnCommand`, `TestEveryCopyOfTheBootstrapTokenEndsWithTheFirstStart` (test/simulation) |
-| [ops-07-empty-start](bug-ops-07-empty-start.md) | WRONG | fixed | `TestEmptyVotersThatStartFirstServeNoEmptyStore`, `TestEmptyDataDirectoriesDoNotAttachUsedPackDisks` (internal/tools/simulation) |
-| [ops-08](bug-ops-08.md) | WRONG | fixed | `TestControlRecoveryNeedsAMajorityOfTheStandby` (internal/tools/simulation) |
+| [ops-07-empty-start](bug-ops-07-empty-start.md) | WRONG | fixed | `TestEmptyVotersThatStartFirstServeNoEmptyStore`, `TestEmptyDataDirectoriesDoNotAttachUsedPackDisks` (test/simulation) |
+| [ops-08](bug-ops-08.md) | WRONG | fixed | `TestControlRecoveryNeedsAMajorityOfTheStandby` (test/simulation) |
 | [record-19](bug-record-19.md) | WRONG | fixed | `TestDateOfUndrainedEpochNeverValidatesAtAnyClockOffset` (internal/shard) |
 | [record-19-bucket](bug-record-19-bucket.md) | WRONG | fixed | `TestDateFarAheadOfADeletedBucketDoesNotValidateInItsSuccessor` (internal/control), `TestDeleteBucketReportsTheLatestDateOfItsObjects` (internal/gateway) |
 | [record-19-collected](bug-record-19-collected.md) | WRONG | fixed | `TestDateOfCollectedObjectNeverValidatesAtAnyClockOffset`, `TestIssuerValidatesNoOtherContentAtLargeClockOffsets` (internal/shard), `TestLaterDateNeverValidatesAfterDatesWereLost` (internal/control) |
@@ -415,8 +415,8 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [record-9](bug-record-9.md) | WRONG | fixed | `TestOverwriteWithinOneSecondNeverValidatesOtherContent`, `TestDateOfOtherContentNeverValidates` (internal/shard) |
 | [record6-02](bug-record6-02.md) | WRONG | fixed | `TestPullIsSkippedUntilThePeerShardReturns` (internal/replication), `TestSkippedPullMakesAnotherPullIncomplete` (internal/gateway) |
 | [recovery-01](bug-recovery-01.md) | WRONG | fixed | `TestForcedFailoverKeepsTheWatermarks` (internal/control/coordinator) |
-| [recovery-01-survivor](bug-recovery-01-survivor.md) | WRONG | fixed | `TestClusterForcedFromABackupGetsTheShippedObjectsAgain` (internal/tools/simulation) |
-| [recovery-08](bug-recovery-08.md) | WRONG | fixed | `TestRestoreFromBackupReportsNoAppliedUploadAsSuperseded` (internal/tools/simulation) |
+| [recovery-01-survivor](bug-recovery-01-survivor.md) | WRONG | fixed | `TestClusterForcedFromABackupGetsTheShippedObjectsAgain` (test/simulation) |
+| [recovery-08](bug-recovery-08.md) | WRONG | fixed | `TestRestoreFromBackupReportsNoAppliedUploadAsSuperseded` (test/simulation) |
 | [restore7-03](bug-restore7-03.md) | WRONG | fixed | `TestEmptyReplicasOfAWholeShardDoNotResumeTheReplacedControlGroup` (test/simulation) |
 | [restore7-04](bug-restore7-04.md) | WRONG | fixed | `TestStatusNamesTheRecoveryIfRestoredVotersOfAForcedClusterStartFirst` (test/simulation) |
 | [restored-date](bug-restored-date.md) | WRONG | fixed | `TestStableVersionUpdateKeepsADateThatIsAhead` (internal/shard) |
@@ -424,17 +424,17 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [retention-05](bug-retention-05.md) | WRONG | fixed | `TestOverwrittenContentShipsWithItsLastMetadata` (internal/replication) |
 | [retention-07](bug-retention-07.md) | WRONG | fixed | `TestAnswerRetainsOnlyTheOfferedObject` (internal/shard) |
 | [review-04](bug-review-04.md) | WRONG | fixed | `TestCompletionMayEchoEveryListedPart` (internal/s3) |
-| [review-05](bug-review-05.md) | WRONG | fixed | `TestCreateBucketBesideDeleteBucketIsNeverNotFound` (internal/tools/simulation) |
+| [review-05](bug-review-05.md) | WRONG | fixed | `TestCreateBucketBesideDeleteBucketIsNeverNotFound` (test/simulation) |
 | [sole-voter-read](bug-sole-voter-read.md) | WRONG | fixed | `TestSoleVoterReadsItsLastWriteAfterARestart` (internal/multiraft) |
-| [split-edit](bug-split-edit.md) | WRONG | fixed | `TestSeededForcedFailoverPastUnknownEpochs` (internal/tools/simulation) |
+| [split-edit](bug-split-edit.md) | WRONG | fixed | `TestSeededForcedFailoverPastUnknownEpochs` (test/simulation) |
 | [strict7-01](bug-strict7-01.md) | WRONG | fixed | `TestDeposedLeaderReportsNoStaleRecordAsSettled` (internal/replication) |
 | [strict7-02](bug-strict7-02.md) | WRONG | fixed | `TestEditInAStrictBucketNamesNoStaleVersion` (test/simulation) |
 | [strict7-03](bug-strict7-03.md) | WRONG | fixed | `TestEditInAStrictBucketChangesNoNoncurrentVersion` (test/simulation) |
-| [tools-01](bug-tools-01.md) | WRONG | fixed | `TestRestoreFromARestoredPeerKeepsCollectedDeletes` (internal/tools/simulation), `TestRestoreFromARebuiltPeerKeepsCollectedDeletes` (test/operation) |
-| [units-03](bug-units-03.md) | WRONG | fixed | `TestReplay` (internal/tools/keysearch) |
-| [units-05](bug-units-05.md) | WRONG | fixed | `TestReplay` (internal/tools/keysearch) |
-| [units-12](bug-units-12.md) | WRONG | fixed | `TestReplay` (internal/tools/keysearch) |
-| [units-13](bug-units-13.md) | WRONG | fixed | `TestReplay` (internal/tools/keysearch) |
+| [tools-01](bug-tools-01.md) | WRONG | fixed | `TestRestoreFromARestoredPeerKeepsCollectedDeletes` (test/simulation), `TestRestoreFromARebuiltPeerKeepsCollectedDeletes` (test/operation) |
+| [units-03](bug-units-03.md) | WRONG | fixed | `TestReplay` (test/keysearch) |
+| [units-05](bug-units-05.md) | WRONG | fixed | `TestReplay` (test/keysearch) |
+| [units-12](bug-units-12.md) | WRONG | fixed | `TestReplay` (test/keysearch) |
+| [units-13](bug-units-13.md) | WRONG | fixed | `TestReplay` (test/keysearch) |
 | [unknown-subresource](bug-unknown-subresource.md) | WRONG | fixed | `TestEveryOperationOfTheS3ModelIsServedOrRefused`, `TestOperationThatIsNewerThanTheModelIsRefusedByItsID` (internal/s3) |
 | [23.8](bug-23.8.md) | CRASH | fixed | `TestIncompleteRequestsAreBounded` (internal/network/transport) |
 | [earlier-01](bug-earlier-01.md) | CRASH | fixed | `TestAdmittedWritesLeaveRoomForTheirFlush` (internal/storage/rowstore) |
@@ -443,26 +443,26 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [guards-02](bug-guards-02.md) | CRASH | fixed | `TestProtocol/FormExpansionIsBounded` (test/protocol) |
 | [lead5-04](bug-lead5-04.md) | CRASH | fixed | `TestClusterVersionDoesNotRisePastARunningMember` (internal/control/controlrpc) |
 | [ops-02](bug-ops-02.md) | CRASH | fixed | `TestServerCommandConvertsADirectoryOfTheFirstRelease` (test/upgrade) |
-| [record-14-stop](bug-record-14-stop.md) | CRASH | fixed | `TestNodeWithoutSpaceForItsConfigurationKeepsRunning` (internal/tools/simulation) |
+| [record-14-stop](bug-record-14-stop.md) | CRASH | fixed | `TestNodeWithoutSpaceForItsConfigurationKeepsRunning` (test/simulation) |
 | [recovery-09](bug-recovery-09.md) | CRASH | fixed | `TestDamageIsRecordedWhenItsReaderFailsFirst` (internal/node) |
 | [renewal-01](bug-renewal-01.md) | CRASH | fixed | `TestRenewalDuringAnAdoptionGrantsNoLease` (internal/control/controlrpc) |
 | [storage-05](bug-storage-05.md) | CRASH | fixed | `TestDamageIsRecordedWhenItsReaderFailsFirst` (internal/node) |
 | [storage-06](bug-storage-06.md) | CRASH | fixed | `TestDamageIsRecordedWhenItsReaderFailsFirst` (internal/node) |
-| [21.11](bug-21.11.md) | HANG | fixed | `TestBacklogShipsToAClusterWithOnePackDisk` (internal/tools/simulation) |
-| [21.6](bug-21.6.md) | HANG | fixed | `TestRestoreFreesTheSpaceThatItNeeds` (internal/tools/simulation) |
-| [21.7](bug-21.7.md) | HANG | fixed | `TestControlGroupRecoversFromThreeWipedVoters` (internal/tools/simulation) |
+| [21.11](bug-21.11.md) | HANG | fixed | `TestBacklogShipsToAClusterWithOnePackDisk` (test/simulation) |
+| [21.6](bug-21.6.md) | HANG | fixed | `TestRestoreFreesTheSpaceThatItNeeds` (test/simulation) |
+| [21.7](bug-21.7.md) | HANG | fixed | `TestControlGroupRecoversFromThreeWipedVoters` (test/simulation) |
 | [admin2-04](bug-admin2-04.md) | HANG | fixed | `TestNodeFetchesTheCatalogFromANodeThatItDoesNotKnow` (internal/control/coordinator) |
-| [admin3-01](bug-admin3-01.md) | HANG | fixed | `TestWriteOffCopiesObjectsWithoutTheirUnreadableBodies` (internal/tools/simulation) |
+| [admin3-01](bug-admin3-01.md) | HANG | fixed | `TestWriteOffCopiesObjectsWithoutTheirUnreadableBodies` (test/simulation) |
 | [admin3-02](bug-admin3-02.md) | HANG | fixed | `TestMoveToARemovedNodeIsRedirectedOnceThatNodeIsDown` (internal/control/coordinator) |
 | [admin3-03](bug-admin3-03.md) | HANG | fixed | `TestBitFlipNeverChangesAStoredConfiguration` (internal/control) |
-| [admin3-04](bug-admin3-04.md) | HANG | fixed | `TestNodesWithBlockedDataDisksAreDownUntilTheDisksRespond` (internal/tools/simulation), `TestDiskMonitorSuspendsOnlyWhileTheDiskIsBlocked` (internal/node) |
+| [admin3-04](bug-admin3-04.md) | HANG | fixed | `TestNodesWithBlockedDataDisksAreDownUntilTheDisksRespond` (test/simulation), `TestDiskMonitorSuspendsOnlyWhileTheDiskIsBlocked` (internal/node) |
 | [admin3-05](bug-admin3-05.md) | HANG | fixed | `TestRecoveredGroupHasNoRetiredVoter` (internal/control) |
 | [admin3-06](bug-admin3-06.md) | HANG | fixed | `TestImportIntoAnEmptyTableMayUseAsMuchSpaceAsUploads` (internal/storage/rowstore) |
 | [admin4-03](bug-admin4-03.md) | HANG | fixed | `TestStopEndsABlockedStart` (cmd/epochstore) |
-| [admin5-06](bug-admin5-06.md) | HANG | fixed | `TestFailoverSucceedsDirectlyAfterARebuild` (internal/tools/simulation) |
+| [admin5-06](bug-admin5-06.md) | HANG | fixed | `TestFailoverSucceedsDirectlyAfterARebuild` (test/simulation) |
 | [apps-02](bug-apps-02.md) | HANG | fixed | `TestRequestIsHeldOnlyOnce` (internal/deploy) |
 | [apps-04](bug-apps-04.md) | HANG | fixed | `TestReplacedProcessHoldsNoRequest` (internal/deploy) |
-| [apps-07](bug-apps-07.md) | HANG | fixed | `TestRefusalForOverloadIsNotRepeated` (internal/deploy), `TestUnavailableShardAsksForNoRepetition` (internal/tools/simulation) |
+| [apps-07](bug-apps-07.md) | HANG | fixed | `TestRefusalForOverloadIsNotRepeated` (internal/deploy), `TestUnavailableShardAsksForNoRepetition` (test/simulation) |
 | [batch-size](bug-batch-size.md) | HANG | fixed | `TestRecordsThatExceedOneCommandShip` (internal/replication) |
 | [ci-15](bug-ci-15.md) | HANG | fixed | `TestCrashDoesNotGiveAMovedReplicasTableToALaterIncarnation` (internal/multiraft) |
 | [client2-03](bug-client2-03.md) | HANG | fixed | `TestReplacedProcessFollowsThePrimary`, `TestReplacedProcessEndsRequestToFrozenNodeAndExits`, `TestReplacedProcessKeepsRequestToResumedNode` (internal/deploy) |
@@ -473,22 +473,22 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [core-02](bug-core-02.md) | HANG | fixed | `TestUploadListingContinuesWithinOneKey` (internal/gateway) |
 | [drain-04](bug-drain-04.md) | HANG | fixed | `TestVersionThatKeepsBeingReplacedShips` (internal/replication) |
 | [drain-06](bug-drain-06.md) | HANG | fixed | `TestWaitingTransfersRenewTheirStagedBlobs` (internal/replication) |
-| [drain-K21](bug-drain-K21.md) | HANG | fixed | `TestLostBodyDoesNotBlockTheDeletionOfAnotherBucket` (internal/tools/simulation) |
-| [drain-K21-forced](bug-drain-K21-forced.md) | HANG | fixed | `TestLostBodyInACompleteCopyBlocksOnlyItsOwnKey`, `TestLostBodyDoesNotKeepAnotherBucketRevived` (internal/tools/simulation) |
+| [drain-K21](bug-drain-K21.md) | HANG | fixed | `TestLostBodyDoesNotBlockTheDeletionOfAnotherBucket` (test/simulation) |
+| [drain-K21-forced](bug-drain-K21-forced.md) | HANG | fixed | `TestLostBodyInACompleteCopyBlocksOnlyItsOwnKey`, `TestLostBodyDoesNotKeepAnotherBucketRevived` (test/simulation) |
 | [drain-K21-versioned](bug-drain-K21-versioned.md) | HANG | fixed | `TestLostBodyInACompleteCopyDoesNotBlockVersionedExpiry`, `TestContentThatALostBodyReplacesCanBeRestored` (test/simulation) |
 | [earlier-02](bug-earlier-02.md) | HANG | fixed | `TestRefusalEndsReplicationCallOfUnknownOutcome` (internal/shard/shardrpc) |
 | [earlier-04](bug-earlier-04.md) | HANG | fixed | `TestMovingTheLeadersReplicaDoesNotStallWrites` (internal/multiraft) |
 | [fencing-05](bug-fencing-05.md) | HANG | fixed | `TestRestartDoesNotRepeatTheFailoverHoldDown` (internal/control/coordinator) |
 | [fencing-06](bug-fencing-06.md) | HANG | fixed | `TestClusterReturnsOneNodeShortAfterAMove` (internal/control/coordinator) |
 | [fencing-10](bug-fencing-10.md) | HANG | fixed | `TestEveryChangeOfABucketSettingIsWindowedAndCheckedAgainstItsOrigin` (internal/control) |
-| [fix12-01](bug-fix12-01.md) | HANG | fixed | `TestNodeWithoutSpaceForItsConfigurationCountsAsDown/forced_failover` (internal/tools/simulation) |
-| [fix12-02](bug-fix12-02.md) | HANG | fixed | `TestNodeWithoutSpaceForItsConfigurationCountsAsDown/automatic_failover` (internal/tools/simulation) |
-| [fix12-05](bug-fix12-05.md) | HANG | fixed | `TestNodeWithoutSpaceForItsConfigurationCountsAsDown/removal` (internal/tools/simulation) |
+| [fix12-01](bug-fix12-01.md) | HANG | fixed | `TestNodeWithoutSpaceForItsConfigurationCountsAsDown/forced_failover` (test/simulation) |
+| [fix12-02](bug-fix12-02.md) | HANG | fixed | `TestNodeWithoutSpaceForItsConfigurationCountsAsDown/automatic_failover` (test/simulation) |
+| [fix12-05](bug-fix12-05.md) | HANG | fixed | `TestNodeWithoutSpaceForItsConfigurationCountsAsDown/removal` (test/simulation) |
 | [fix15-01](bug-fix15-01.md) | HANG | fixed | `TestMergeReadsFewVersionsAfterRemovalOfNullVersion` (internal/shard) |
 | [fix15-04](bug-fix15-04.md) | HANG | fixed | `TestRemovalsAfterFailbackAddFewKeyEditsToEachMerge` (internal/shard) |
-| [fix16-01](bug-fix16-01.md) | HANG | fixed | `TestLateBackgroundFragmentContinuesIfTheOtherNodesCannotHoldACode` (internal/storage/pack/packstore) |
+| [fix16-01](bug-fix16-01.md) | HANG | fixed | `TestLateBackgroundFragmentContinuesIfTheOtherNodesCannotHoldACode` (internal/pack/packstore) |
 | [fix16-03](bug-fix16-03.md) | HANG | fixed | `TestShutdownEndsWhenCloseBlocks` (cmd/epochstore) |
-| [fix16-04](bug-fix16-04.md) | HANG | fixed | `TestForcedFailoverSucceedsAsTheFirstChangeOnAFullDisk` (internal/tools/simulation) |
+| [fix16-04](bug-fix16-04.md) | HANG | fixed | `TestForcedFailoverSucceedsAsTheFirstChangeOnAFullDisk` (test/simulation) |
 | [fix2-01](bug-fix2-01.md) | HANG | fixed | `TestControlVotersRestartGracefullyWhileTwoAreAbsent`, `TestControlVoterCrashesDirectlyAfterAnElectionWhileTwoAreAbsent`, `TestAbsentControlVoterReturnsAfterTwoStoppedGracefully` (internal/multiraft) |
 | [fix2-03](bug-fix2-03.md) | HANG | fixed | `TestIdleShardReturnsOneNodeShortAfterGracefulStops`, `TestRollbackAfterGracefulStopsWaitsForTheOtherHolder`, `TestWatermarkExposesTheBackupOfAGracefullyStoppedReplica` (internal/multiraft) |
 | [fix20-01](bug-fix20-01.md) | HANG | fixed | `TestRepeatedEditsOfOldVersionAddOneSnapshotPerRegister` (internal/shard) |
@@ -511,109 +511,109 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [hist-02](bug-hist-02.md) | HANG | fixed | `TestVersionsOfAnEditedKeyDrainWhileTheKeyIsWritten` (internal/replication) |
 | [hist-03](bug-hist-03.md) | HANG | fixed | `TestVersionsOfAnEditedKeyDrainWhileTheKeyIsWritten` (internal/replication) |
 | [lead4-one-short](bug-lead4-one-short.md) | HANG | fixed | `TestLoadedShardReturnsOneNodeShortAfterASimultaneousShutdown` (internal/multiraft) |
-| [lead5-07](bug-lead5-07.md) | HANG | fixed | `TestCloseDiscardsThePiecesThatWaitForASlowDisk` (internal/storage/pack/packstore) |
+| [lead5-07](bug-lead5-07.md) | HANG | fixed | `TestCloseDiscardsThePiecesThatWaitForASlowDisk` (internal/pack/packstore) |
 | [operator-01](bug-operator-01.md) | HANG | fixed | `TestRebuildEndsWithTheCopyToARestoredShard` (internal/control/coordinator) |
 | [operator-04](bug-operator-04.md) | HANG | fixed | `TestEmptyNodeGetsTheConfigurationFromAnAddedNode` (internal/control/coordinator) |
-| [overload](bug-overload.md) | HANG | fixed | `TestUploadsBeyondTheRateOfTheDisksGetSlowDown` (internal/tools/simulation) |
-| [overload-log](bug-overload-log.md) | HANG | fixed | `TestUploadsBeyondTheRateOfPackingGetSlowDown` (internal/tools/simulation), `TestBackgroundWriteOutlastsStreamTimeoutOnlyWhileTheDiskProgresses` (internal/storage/pack/packstore) |
-| [overload-slow-disk](bug-overload-slow-disk.md) | HANG | fixed | `TestLateBackgroundFragmentTimesOutAndThePackUsesANarrowerCode` (internal/storage/pack/packstore), `TestLatePackingRefusesNoUploadWhileTheLogHasAmpleSpace` (internal/tools/simulation) |
-| [record-14-leader](bug-record-14-leader.md) | HANG | fixed | `TestControlCommandsSucceedWhileTheLeaderHasNoSpace` (internal/tools/simulation) |
-| [record-23](bug-record-23.md) | HANG | fixed | `TestUploadsBeyondTheRateOfTheDisksGetSlowDown` (internal/tools/simulation), `TestElectionSucceedsWhileSyncsOutlastItsTimeout` (internal/multiraft) |
+| [overload](bug-overload.md) | HANG | fixed | `TestUploadsBeyondTheRateOfTheDisksGetSlowDown` (test/simulation) |
+| [overload-log](bug-overload-log.md) | HANG | fixed | `TestUploadsBeyondTheRateOfPackingGetSlowDown` (test/simulation), `TestBackgroundWriteOutlastsStreamTimeoutOnlyWhileTheDiskProgresses` (internal/pack/packstore) |
+| [overload-slow-disk](bug-overload-slow-disk.md) | HANG | fixed | `TestLateBackgroundFragmentTimesOutAndThePackUsesANarrowerCode` (internal/pack/packstore), `TestLatePackingRefusesNoUploadWhileTheLogHasAmpleSpace` (test/simulation) |
+| [record-14-leader](bug-record-14-leader.md) | HANG | fixed | `TestControlCommandsSucceedWhileTheLeaderHasNoSpace` (test/simulation) |
+| [record-23](bug-record-23.md) | HANG | fixed | `TestUploadsBeyondTheRateOfTheDisksGetSlowDown` (test/simulation), `TestElectionSucceedsWhileSyncsOutlastItsTimeout` (internal/multiraft) |
 | [record-27](bug-record-27.md) | HANG | fixed | `TestRequestToFrozenNodeEnds` (internal/deploy) |
 | [record2-01](bug-record2-01.md) | HANG | fixed | `TestReplacedVersionsShipBesideUrgentContent` (internal/replication) |
-| [record2-04](bug-record2-04.md) | HANG | fixed | `TestReplay` and `TestSearch/null-copies` (internal/tools/keysearch) |
+| [record2-04](bug-record2-04.md) | HANG | fixed | `TestReplay` and `TestSearch/null-copies` (test/keysearch) |
 | [record3-01](bug-record3-01.md) | HANG | fixed | `TestManyVersionsOfOneKeyDrainOnASlowLink`, `TestWaitingVersionsShareOneOffer` and `TestWaitingVersionsShipOnceThePeerHasAHigherOne` (internal/replication) |
 | [recovery-03](bug-recovery-03.md) | HANG | fixed | `TestMergeFindsAFreeNameForEachBucket` (internal/control) |
 | [recovery-06](bug-recovery-06.md) | HANG | fixed | `TestWitnessThatIsCutOffFromThePrimaryGivesUpTheLeadership` (internal/control/coordinator) |
-| [recovery-11](bug-recovery-11.md) | HANG | fixed | `TestDiskIsInServiceUnderOnePathOnly` (internal/storage/disk) |
+| [recovery-11](bug-recovery-11.md) | HANG | fixed | `TestDiskIsInServiceUnderOnePathOnly` (internal/pack/disk) |
 | [recovery-12](bug-recovery-12.md) | HANG | fixed | `TestStoreWithoutPebbleMarkersIsDamaged` (internal/storage/writeback) |
 | [storage-K01-crash](bug-storage-K01-crash.md) | HANG | fixed | `TestShardRecoversFromOneIntactCopyOfAnEntryWrittenDirectlyBeforeACrash` (internal/multiraft) |
-| [tools-02](bug-tools-02.md) | HANG | fixed | `TestNodeRemovalKeepsThreeFailureDomainsWithAPackDisk` (internal/tools/simulation) |
+| [tools-02](bug-tools-02.md) | HANG | fixed | `TestNodeRemovalKeepsThreeFailureDomainsWithAPackDisk` (test/simulation) |
 | [units-01](bug-units-01.md) | HANG | fixed | `TestWaitingVersionsLeaveSlotsForOtherKeys` (internal/replication) |
 | [units-06](bug-units-06.md) | HANG | fixed | `TestSelfCopyThatKeepsBeingReplacedShipsDuringADrain` (internal/replication); `TestPullEndsTheRefusalsOfItsKey` (test/simulation) |
 | [votes7-01](bug-votes7-01.md) | HANG | fixed | `TestStatusNamesTheForcedFailoverIfTheWitnessStoppedTogetherWithACluster` and that seed (test/simulation) |
-| [21.9](bug-21.9.md) | PROMISE | fixed | `TestCompactSparesSteadyDownloadOfReplacedObject` (internal/tools/simulation) |
-| [C-3-new-bucket](bug-C-3-new-bucket.md) | PROMISE | fixed | `TestBucketCreatedDuringAnOutageExpiresAndCanBeDeleted` (internal/tools/simulation) |
-| [apps-01](bug-apps-01.md) | PROMISE | fixed | `TestLargeHeldWriteIsDelivered` (internal/deploy), `TestHeldWriteNeedsAnOpenConnection` (internal/tools/simulation) |
-| [apps-03](bug-apps-03.md) | PROMISE | fixed | `TestReadThatBeganWithALeaseIsRelayed` (internal/deploy), `TestStandbyRefusesAReadForThePrimaryOnly` (internal/tools/simulation) |
+| [21.9](bug-21.9.md) | PROMISE | fixed | `TestCompactSparesSteadyDownloadOfReplacedObject` (test/simulation) |
+| [C-3-new-bucket](bug-C-3-new-bucket.md) | PROMISE | fixed | `TestBucketCreatedDuringAnOutageExpiresAndCanBeDeleted` (test/simulation) |
+| [apps-01](bug-apps-01.md) | PROMISE | fixed | `TestLargeHeldWriteIsDelivered` (internal/deploy), `TestHeldWriteNeedsAnOpenConnection` (test/simulation) |
+| [apps-03](bug-apps-03.md) | PROMISE | fixed | `TestReadThatBeganWithALeaseIsRelayed` (internal/deploy), `TestStandbyRefusesAReadForThePrimaryOnly` (test/simulation) |
 | [ci-1](bug-ci-1.md) | PROMISE | fixed | `TestTransfersOfMixedSizesFillALinkWithAShortQueue` (internal/scheduler) |
 | [ci-10](bug-ci-10.md) | PROMISE | fixed | `TestCommandsFollowAFailoverAndItsDrain` (test/monitoring) |
 | [ci-11](bug-ci-11.md) | PROMISE | fixed | `TestAutomaticFailover`, `TestRepairLeavesNearlyFullDisksWritable` (test/operation), `TestCutLinkLooksTheSameFromEverySite` (test/monitoring) |
 | [ci-12](bug-ci-12.md) | PROMISE | fixed | `TestOutageWithSecondFailoverDuringTheDrain` (test/interop), `TestOldAndEmptyDisksFailNoRequestToOtherNodes` (test/scenario) |
 | [ci-13](bug-ci-13.md) | PROMISE | fixed | `TestAbsentControlVoterReturnsAfterTwoStoppedGracefully` (internal/multiraft) |
 | [ci-14](bug-ci-14.md) | PROMISE | fixed | `TestSimulatedDisastersCatchDefects` (test/defects) |
-| [ci-16](bug-ci-16.md) | PROMISE | fixed | `TestRepeatedWriteReportsTheEpochOfItsLastAttempt`, `TestRefusedWriteReportsTheClusterThatItRead` (internal/tools/simulation) |
-| [ci-17](bug-ci-17.md) | PROMISE | fixed | `TestSeededFaults` (internal/tools/simulation) |
+| [ci-16](bug-ci-16.md) | PROMISE | fixed | `TestRepeatedWriteReportsTheEpochOfItsLastAttempt`, `TestRefusedWriteReportsTheClusterThatItRead` (test/simulation) |
+| [ci-17](bug-ci-17.md) | PROMISE | fixed | `TestSeededFaults` (test/simulation) |
 | [ci-2](bug-ci-2.md) | PROMISE | fixed | `TestConcurrentCallersGetNoExpiredSpaceSample` (internal/storage/segmentlog) |
 | [ci-3](bug-ci-3.md) | PROMISE | fixed | none; `.ci/run` prints the summary |
 | [ci-4](bug-ci-4.md) | PROMISE | fixed | `TestCheckScriptedHistories` (internal/tools/history) |
 | [ci-5](bug-ci-5.md) | PROMISE | fixed | `TestOutageNeitherLosesNorPublishesObjects` (test/interop) |
 | [ci-6](bug-ci-6.md) | PROMISE | fixed | `TestLongSendQueueAllocatesLittleMoreThanItsFrames` (internal/network/transport), `TestGarbageLimitFallsOnlyForLargeHeapOfBodies` (cmd/epochstore) |
 | [ci-7](bug-ci-7.md) | PROMISE | fixed | `TestSimulationCatchesDefectsOfVersioning` (test/defects) |
-| [ci-8](bug-ci-8.md) | PROMISE | fixed | `TestDrainReportShowsAnEpochThatTheWinningGroupNeverKnew` (internal/tools/simulation) |
+| [ci-8](bug-ci-8.md) | PROMISE | fixed | `TestDrainReportShowsAnEpochThatTheWinningGroupNeverKnew` (test/simulation) |
 | [ci-9](bug-ci-9.md) | PROMISE | fixed | `TestSimulationCatchesGrantThatReachesNoncurrentVersions` (test/defects) |
 | [client2-01](bug-client2-01.md) | PROMISE | fixed | `TestRefusedChunkedWriteIsRepeatedIfItsBodyArrivedLate` (internal/deploy) |
 | [client3-02](bug-client3-02.md) | PROMISE | fixed | `TestSlowDownloadThroughAProxyContinues` (internal/s3), `TestStalledCopyFreesItsReadAheadAndResumes` (internal/gateway) |
-| [client3-03](bug-client3-03.md) | PROMISE | fixed | `TestMetadataNameBeyondTheLoadBalancersLimitIsOmitted` (internal/tools/simulation) |
+| [client3-03](bug-client3-03.md) | PROMISE | fixed | `TestMetadataNameBeyondTheLoadBalancersLimitIsOmitted` (test/simulation) |
 | [client4-02](bug-client4-02.md) | PROMISE | fixed | `TestReplacedProcessKeepsHoldingRequests` (internal/deploy) |
-| [client4-03](bug-client4-03.md) | PROMISE | fixed | `TestRefusalAfterContinueAsksForNoRepetition` (internal/tools/simulation), `TestCopyRefusedAfterAnInterimResponseAsksForNoRepetition` (internal/s3) |
+| [client4-03](bug-client4-03.md) | PROMISE | fixed | `TestRefusalAfterContinueAsksForNoRepetition` (test/simulation), `TestCopyRefusedAfterAnInterimResponseAsksForNoRepetition` (internal/s3) |
 | [client4-05](bug-client4-05.md) | PROMISE | fixed | `TestRequestToNodeWithSlowHandshakesContinues` (internal/deploy) |
 | [clients-04](bug-clients-04.md) | PROMISE | fixed | `TestSmallBodyOfUnknownSizeNeedsNoLargeBuffer` (internal/gateway) |
 | [clients-05](bug-clients-05.md) | PROMISE | fixed | `TestProtocol/SelfCopyAcceptsEchoedHeaders` (test/protocol) |
 | [clients-06](bug-clients-06.md) | PROMISE | fixed | `TestLongCopyOutlastsTheReadTimeoutOfItsClient`, `TestAbandonedCopyIsNotCommitted` (internal/s3), `TestEndpointForwardsInterimResponsesOfACopy` (internal/tools/devcluster) |
 | [clients-07](bug-clients-07.md) | PROMISE | fixed | `TestWriteIsHeldAfterItFindsEveryNodeDead` (internal/deploy) |
-| [compact-undrained](bug-compact-undrained.md) | PROMISE | fixed | `TestCompactRunsWhileAgesAreSuspended` (internal/tools/simulation) |
-| [console](bug-console.md) | PROMISE | fixed | `TestDiagnosis` (internal/admin), `TestResumedTransferDoesNotRaiseTheRate` (internal/replication), `TestLookupShowsTheSupersededChangeOfAnOlderVersion` (internal/tools/simulation), `TestDrainShowsItsProblemsAndWhatItSuperseded` (test/monitoring) |
+| [compact-undrained](bug-compact-undrained.md) | PROMISE | fixed | `TestCompactRunsWhileAgesAreSuspended` (test/simulation) |
+| [console](bug-console.md) | PROMISE | fixed | `TestDiagnosis` (internal/admin), `TestResumedTransferDoesNotRaiseTheRate` (internal/replication), `TestLookupShowsTheSupersededChangeOfAnOlderVersion` (test/simulation), `TestDrainShowsItsProblemsAndWhatItSuperseded` (test/monitoring) |
 | [contradictions](bug-contradictions.md) | PROMISE | fixed | none; the text was corrected |
 | [dev-disks](bug-dev-disks.md) | PROMISE | fixed | `TestDevClusterStartsWithFormattedPackDisks` (test/scenario) |
-| [earlier-03](bug-earlier-03.md) | PROMISE | fixed | `TestDrainReportWaitsForAStalledShard`, `TestRestoreWaitsForAStalledShard` (internal/tools/simulation) |
-| [fix12-03](bug-fix12-03.md) | PROMISE | fixed | `TestNodeWithoutSpaceForItsConfigurationCountsAsDown/upload` (internal/tools/simulation) |
+| [earlier-03](bug-earlier-03.md) | PROMISE | fixed | `TestDrainReportWaitsForAStalledShard`, `TestRestoreWaitsForAStalledShard` (test/simulation) |
+| [fix12-03](bug-fix12-03.md) | PROMISE | fixed | `TestNodeWithoutSpaceForItsConfigurationCountsAsDown/upload` (test/simulation) |
 | [fix15-02](bug-fix15-02.md) | PROMISE | fixed | `TestACLEditsOfAnUnsettledKeyKeepRecordSize` (internal/shard); `TestAlternatingBoundAndGranteeEditsAreLimited` (test/simulation) |
-| [fix16-02](bug-fix16-02.md) | PROMISE | fixed | `TestUploadLimitFollowsTheFullestReplica` (internal/tools/simulation) |
-| [fix21-01](bug-fix21-01.md) | PROMISE | fixed | `TestVersionOfAnOutageValidatesAfterTheDrain` (internal/tools/simulation), `TestLatestDateOfAnEpochExcludesLaterEpochs` (internal/shard) |
+| [fix16-02](bug-fix16-02.md) | PROMISE | fixed | `TestUploadLimitFollowsTheFullestReplica` (test/simulation) |
+| [fix21-01](bug-fix21-01.md) | PROMISE | fixed | `TestVersionOfAnOutageValidatesAfterTheDrain` (test/simulation), `TestLatestDateOfAnEpochExcludesLaterEpochs` (internal/shard) |
 | [fix21-03](bug-fix21-03.md) | PROMISE | fixed | `TestTagEditKeepsTheDateIfAFarDateMergesAfterASecondFailover` (internal/shard) |
-| [fix22-02](bug-fix22-02.md) | PROMISE | fixed | `TestShutdownOfAWholeClusterFinishesTheUploadsOfEveryNode` (internal/tools/simulation) |
+| [fix22-02](bug-fix22-02.md) | PROMISE | fixed | `TestShutdownOfAWholeClusterFinishesTheUploadsOfEveryNode` (test/simulation) |
 | [fix22-03](bug-fix22-03.md) | PROMISE | fixed | `TestRollbackWaitsForTheOtherHolderIfThePeerWasAbsent`, `TestRollbackAfterGracefulStopsWaitsForTheOtherHolder`, `TestWatermarkExposesTheBackupOfAGracefullyStoppedReplica` (internal/multiraft) |
 | [fix24-01](bug-fix24-01.md) | PROMISE | fixed | `TestDistantNodeIsDownAfterOneRefusedCheck` (internal/deploy) |
-| [fix24-02](bug-fix24-02.md) | PROMISE | fixed | `TestShutdownKeepsIdleConnectionsForADistantLoadBalancer` (internal/tools/simulation) |
+| [fix24-02](bug-fix24-02.md) | PROMISE | fixed | `TestShutdownKeepsIdleConnectionsForADistantLoadBalancer` (test/simulation) |
 | [fix25-01](bug-fix25-01.md) | PROMISE | fixed | `TestTagEditKeepsTheDateIfAFinalConflictMergesAfterASecondFailover` (internal/shard) |
-| [fix26-01](bug-fix26-01.md) | PROMISE | fixed | `TestStaggeredShutdownFinishesTheUploadsOfTheLastNode` (internal/tools/simulation) |
-| [fix33-02](bug-fix33-02.md) | PROMISE | fixed | `TestRefusedWriteReportsTheClusterThatItRead`, `TestRefusalOfABodyReportsTheCurrentEpoch` (internal/tools/simulation) |
-| [fix37-02](bug-fix37-02.md) | PROMISE | fixed | `TestSelfCopyOfANoncurrentNullVersionFailsOnlyIfItsPullReplacesIt` (internal/tools/simulation) |
-| [fix4-03](bug-fix4-03.md) | PROMISE | fixed | `TestStatusTellsTheFirstHistoryFromTheSecond` (internal/tools/simulation) |
+| [fix26-01](bug-fix26-01.md) | PROMISE | fixed | `TestStaggeredShutdownFinishesTheUploadsOfTheLastNode` (test/simulation) |
+| [fix33-02](bug-fix33-02.md) | PROMISE | fixed | `TestRefusedWriteReportsTheClusterThatItRead`, `TestRefusalOfABodyReportsTheCurrentEpoch` (test/simulation) |
+| [fix37-02](bug-fix37-02.md) | PROMISE | fixed | `TestSelfCopyOfANoncurrentNullVersionFailsOnlyIfItsPullReplacesIt` (test/simulation) |
+| [fix4-03](bug-fix4-03.md) | PROMISE | fixed | `TestStatusTellsTheFirstHistoryFromTheSecond` (test/simulation) |
 | [fix5-02](bug-fix5-02.md) | PROMISE | fixed | `TestPendingOffersDecideConditionsOnlyAfterAPull` (internal/shard) |
 | [fix6-04](bug-fix6-04.md) | PROMISE | fixed | `TestTagEditKeepsTheDateAfterAFastClockWasCorrected`, `TestCollectionDoesNotWaitForTheDateOfACorrectedClock`, `TestCollectionDoesNotWaitForAnUploadThatFollowsACollectedDate` (internal/shard) |
-| [fix7-02](bug-fix7-02.md) | PROMISE | fixed | `TestVerifyIgnoresTheDisksOfARunningSpare` (internal/tools/simulation) |
-| [fix9-03](bug-fix9-03.md) | PROMISE | fixed | `TestReplay` and `TestSearch/copy-grantees` (internal/tools/keysearch) |
+| [fix7-02](bug-fix7-02.md) | PROMISE | fixed | `TestVerifyIgnoresTheDisksOfARunningSpare` (test/simulation) |
+| [fix9-03](bug-fix9-03.md) | PROMISE | fixed | `TestReplay` and `TestSearch/copy-grantees` (test/keysearch) |
 | [guards-05](bug-guards-05.md) | PROMISE | fixed | `TestPermissionChangeFencesNodesThatLackIt` (internal/control/coordinator) |
-| [headers](bug-headers.md) | PROMISE | fixed | `TestForwardedWritesReportTheirLeaseAndVersion` (internal/tools/simulation) |
+| [headers](bug-headers.md) | PROMISE | fixed | `TestForwardedWritesReportTheirLeaseAndVersion` (test/simulation) |
 | [hidden-pack-problems](bug-hidden-pack-problems.md) | PROMISE | fixed | `TestUnavailableShardHidesNoPackProblemOfAnother` (internal/admin) |
 | [hist-05](bug-hist-05.md) | PROMISE | fixed | `TestRemovalOfManyVersionsOvertakesQueuedBodies` (internal/replication) |
-| [histories-alert](bug-histories-alert.md) | PROMISE | fixed | `TestMetricsReportAnotherHistoryWhileItsNodesRun` (internal/tools/simulation) |
+| [histories-alert](bug-histories-alert.md) | PROMISE | fixed | `TestMetricsReportAnotherHistoryWhileItsNodesRun` (test/simulation) |
 | [lead4-blocked-write](bug-lead4-blocked-write.md) | PROMISE | fixed | `TestSyncStateShowsABlockedOperationButNoWaitForSpace` (internal/storage/segmentlog) |
-| [lead4-compact-full](bug-lead4-compact-full.md) | PROMISE | fixed | `TestCompactErasesWhileThePackDisksAreFull`, `TestCompactWaitsForSpaceToRewriteAPack` (internal/tools/simulation) |
+| [lead4-compact-full](bug-lead4-compact-full.md) | PROMISE | fixed | `TestCompactErasesWhileThePackDisksAreFull`, `TestCompactWaitsForSpaceToRewriteAPack` (test/simulation) |
 | [lead4-delete-conditions](bug-lead4-delete-conditions.md) | PROMISE | fixed | `TestProtocol/NoConditionIsIgnored` (test/protocol) |
-| [lifecycle-04](bug-lifecycle-04.md) | PROMISE | fixed | `TestAccessLogHasEveryRequestWithTheBytesSent` (internal/tools/simulation) |
-| [moved-disk](bug-moved-disk.md) | PROMISE | fixed | `TestPreviousDirectoryOfAMovedDiskIsNotReportedAsLost` (internal/tools/simulation) |
+| [lifecycle-04](bug-lifecycle-04.md) | PROMISE | fixed | `TestAccessLogHasEveryRequestWithTheBytesSent` (test/simulation) |
+| [moved-disk](bug-moved-disk.md) | PROMISE | fixed | `TestPreviousDirectoryOfAMovedDiskIsNotReportedAsLost` (test/simulation) |
 | [operator-03](bug-operator-03.md) | PROMISE | fixed | `TestRepeatedRebuildReportsOnlyACopyThatServes` (test/operation) |
-| [operator-06](bug-operator-06.md) | PROMISE | fixed | `TestWipedNodeWaitsForItsLateMount` (internal/tools/simulation) |
+| [operator-06](bug-operator-06.md) | PROMISE | fixed | `TestWipedNodeWaitsForItsLateMount` (test/simulation) |
 | [presigned-whitespace](bug-presigned-whitespace.md) | PROMISE | fixed | `TestPresignedMetadataMayHaveSurroundingWhitespace` (internal/s3/auth) |
 | [record-28](bug-record-28.md) | PROMISE | fixed | `TestDataOfFirstReleaseOpensInPlace` (test/upgrade) |
 | [record5-02](bug-record5-02.md) | PROMISE | fixed | `TestInterruptedSwitchoverSaysThatThePrimaryMayHaveChanged` (internal/control/coordinator) |
-| [record6-01](bug-record6-01.md) | PROMISE | fixed | `TestLateBucketChangeDoesNotClaimAnEndedLease` (internal/tools/simulation) |
-| [recovery-10](bug-recovery-10.md) | PROMISE | fixed | `TestLostBodiesDoNotStallThePackingOfOthers` (internal/tools/simulation) |
-| [recovery-backlog](bug-recovery-backlog.md) | PROMISE | fixed | `TestControlRecoveryKeepsTheBacklogThatBlocksAFailover` (internal/tools/simulation) |
-| [repair-headroom](bug-repair-headroom.md) | PROMISE | fixed | `TestHeadroomIsASmallerShareOfALargeDisk` (internal/storage/disk) |
+| [record6-01](bug-record6-01.md) | PROMISE | fixed | `TestLateBucketChangeDoesNotClaimAnEndedLease` (test/simulation) |
+| [recovery-10](bug-recovery-10.md) | PROMISE | fixed | `TestLostBodiesDoNotStallThePackingOfOthers` (test/simulation) |
+| [recovery-backlog](bug-recovery-backlog.md) | PROMISE | fixed | `TestControlRecoveryKeepsTheBacklogThatBlocksAFailover` (test/simulation) |
+| [repair-headroom](bug-repair-headroom.md) | PROMISE | fixed | `TestHeadroomIsASmallerShareOfALargeDisk` (internal/pack/disk) |
 | [s3-05](bug-s3-05.md) | PROMISE | fixed | `TestProtocol/GranteeOwnsItsUploads` (test/protocol) |
-| [sdk-01](bug-sdk-01.md) | PROMISE | fixed | `TestRefusalWithoutALeaseOutlastsTwoHealthChecks` (internal/tools/simulation), `TestRefusedWriteIsRepeatedIfItsBodyArrivedLate` (internal/deploy) |
+| [sdk-01](bug-sdk-01.md) | PROMISE | fixed | `TestRefusalWithoutALeaseOutlastsTwoHealthChecks` (test/simulation), `TestRefusedWriteIsRepeatedIfItsBodyArrivedLate` (internal/deploy) |
 | [sdk-02](bug-sdk-02.md) | PROMISE | fixed | `TestHoldServerDeliversUploadsOfAnySize` (internal/deploy) |
 | [sdk-04](bug-sdk-04.md) | PROMISE | fixed | none: only CHANGELOG.md changed |
-| [search2-01](bug-search2-01.md) | PROMISE | fixed | `TestEditBoundToReplacedContentDoesNotAffectEditOfGrantee` (internal/object), `TestReplay` and `TestSearch/bound-grantees` (internal/tools/keysearch) |
-| [storage-01](bug-storage-01.md) | PROMISE | fixed | `TestRepairLeavesATenthOfEachDiskToUploads` (internal/storage/pack/packstore) |
-| [storage-02](bug-storage-02.md) | PROMISE | fixed | `TestOldCopyOfADiskAcceptsFragments` (internal/storage/disk) |
-| [storage-03](bug-storage-03.md) | PROMISE | fixed | `TestDiskFailsWhileAnyOperationIsBlocked` (internal/storage/disk) |
-| [storage-08](bug-storage-08.md) | PROMISE | fixed | `TestFragmentThatCannotBeOpenedIsDamagedAndCanBeDeleted` (internal/storage/disk) |
-| [storage-10](bug-storage-10.md) | PROMISE | fixed | `TestWipedNodeWaitsForItsLateMount` (internal/tools/simulation) |
+| [search2-01](bug-search2-01.md) | PROMISE | fixed | `TestEditBoundToReplacedContentDoesNotAffectEditOfGrantee` (internal/object), `TestReplay` and `TestSearch/bound-grantees` (test/keysearch) |
+| [storage-01](bug-storage-01.md) | PROMISE | fixed | `TestRepairLeavesATenthOfEachDiskToUploads` (internal/pack/packstore) |
+| [storage-02](bug-storage-02.md) | PROMISE | fixed | `TestOldCopyOfADiskAcceptsFragments` (internal/pack/disk) |
+| [storage-03](bug-storage-03.md) | PROMISE | fixed | `TestDiskFailsWhileAnyOperationIsBlocked` (internal/pack/disk) |
+| [storage-08](bug-storage-08.md) | PROMISE | fixed | `TestFragmentThatCannotBeOpenedIsDamagedAndCanBeDeleted` (internal/pack/disk) |
+| [storage-10](bug-storage-10.md) | PROMISE | fixed | `TestWipedNodeWaitsForItsLateMount` (test/simulation) |
 | [suppressed-scrape-alert](bug-suppressed-scrape-alert.md) | PROMISE | fixed | `TestNoProblemSuppressesTheScrapeAlert` (internal/admin/problem) |
-| [tools-03](bug-tools-03.md) | PROMISE | fixed | `TestOldMountPointOfAMovedDiskIsNotFormatted` (internal/tools/simulation) |
+| [tools-03](bug-tools-03.md) | PROMISE | fixed | `TestOldMountPointOfAMovedDiskIsNotFormatted` (test/simulation) |
 | [units-04](bug-units-04.md) | PROMISE | fixed | `TestPendingOffersDecideConditionsOnlyAfterAPull` (internal/shard) |

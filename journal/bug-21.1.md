@@ -3,7 +3,7 @@
 - Class: LOSS
 - State: fixed
 - Found by: an independent test of storage and recovery
-- Test: `TestIsolatedStartNeitherHidesOldDisksNorRejectsTheCurrentOnes` (internal/tools/simulation)
+- Test: `TestIsolatedStartNeitherHidesOldDisksNorRejectsTheCurrentOnes` (test/simulation)
 - Cost: a replica's state record, and from cluster version 3 its probe replies, carry a baseline. A shard accepts no proposal before its watermarks arrive
 
 A cluster was started on old disks while isolated, and then restarted with the link healed. Status was healthy, 20 of 20 acknowledged keys answered 404, and `verify` agreed.

@@ -3,7 +3,7 @@
 - Class: HANG
 - State: fixed
 - Found by: an independent test of storage and recovery
-- Test: `TestBacklogShipsToAClusterWithOnePackDisk` (internal/tools/simulation)
+- Test: `TestBacklogShipsToAClusterWithOnePackDisk` (test/simulation)
 - Cost: received bodies use the log's disk while packs cannot be written
 
 On real processes, a drain of 6 MB had not ended after 60 s. It ended 11 s after one disk was replaced.

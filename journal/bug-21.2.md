@@ -3,7 +3,7 @@
 - Class: LOSS
 - State: fixed
 - Found by: an independent test of storage and recovery
-- Test: `TestNodeRemovalWaitsForLateMounts` (internal/tools/simulation)
+- Test: `TestNodeRemovalWaitsForLateMounts` (test/simulation)
 - Cost: `node remove` and `disk retire` fail after 30 s without progress if fragments can be neither moved nor rebuilt; giving them up needs `--write-off`
 
 With pack disks mounted 5 s late during a removal, the command exited with 0 and half of the unshipped objects were unreadable.

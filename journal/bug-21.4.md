@@ -3,7 +3,7 @@
 - Class: LOSS
 - State: fixed
 - Found by: an independent test of storage and recovery
-- Test: `TestRestoredShardRegainsFullStrength` (internal/tools/simulation)
+- Test: `TestRestoredShardRegainsFullStrength` (test/simulation)
 - Cost: more frequent inventories, and a marker file under `corrupt/` for each damaged fragment
 
 A shard was restored from a replica that had missed two repairs of each pack. Status reported full strength, and a restart deleted the good fragments as orphans.

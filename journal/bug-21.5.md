@@ -3,7 +3,7 @@
 - Class: LOSS
 - State: fixed
 - Found by: an independent test of storage and recovery
-- Test: `TestRestoreFromLaggingSurvivorKeepsBodiesDespiteReclaiming` (internal/tools/simulation)
+- Test: `TestRestoreFromLaggingSurvivorKeepsBodiesDespiteReclaiming` (test/simulation)
 - Cost: reclaiming waits while a lagging replica has unshipped changes, or its shard has retained copies
 
 If reclaiming ran while a replica was down, a restore from it lost 75 to 91 of 100 unshipped objects.

@@ -3,7 +3,7 @@
 - Class: HANG
 - State: fixed
 - Found by: an independent test of storage and recovery
-- Test: `TestRestoreFreesTheSpaceThatItNeeds` (internal/tools/simulation)
+- Test: `TestRestoreFreesTheSpaceThatItNeeds` (test/simulation)
 - Cost: a restore scans the shard's rows for lost bodies seven times instead of once
 
 Orphans waited for the end of the restore, whose bodies waited for their space. They are now deleted once a second replica has joined the new incarnation.

@@ -3,7 +3,7 @@
 - Class: HANG
 - State: fixed
 - Found by: an independent review of recovery
-- Test: `TestControlGroupRecoversFromThreeWipedVoters` (internal/tools/simulation)
+- Test: `TestControlGroupRecoversFromThreeWipedVoters` (test/simulation)
 - Cost: the command `control recover`
 
 The group had no quorum, and `failover --force` refuses while the other cluster runs.

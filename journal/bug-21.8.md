@@ -3,7 +3,7 @@
 - Class: SECURITY
 - State: fixed
 - Found by: a review of storage
-- Test: `TestCompactErasesPurgedKeysFromTheDrainLog` (internal/tools/simulation)
+- Test: `TestCompactErasesPurgedKeysFromTheDrainLog` (test/simulation)
 - Cost: a pack whose manifest was discarded needs a scan of the rows when it is rewritten; purged keys leave `drain-report --list`; while a shard retains an epoch, each erasure (four per deadline) reads its drain logs and purge history; not measured
 
 - An error of one pack ended the shard's erasure. `compact`, and an erasure that is overdue, now discard a manifest that cannot be trimmed

@@ -3,7 +3,7 @@
 - Class: PROMISE
 - State: fixed
 - Found by: an independent test of storage and recovery
-- Test: `TestCompactSparesSteadyDownloadOfReplacedObject` (internal/tools/simulation)
+- Test: `TestCompactSparesSteadyDownloadOfReplacedObject` (test/simulation)
 - Cost: one small request to the shard's leader every 2 s of a download; `compact` waits 5 s instead of 3 s for a replaced blob
 
 On real processes, downloads of deleted or overwritten objects of 16 MiB at 15 to 250 kB/s ended after 10 MiB. The received bytes were correct.

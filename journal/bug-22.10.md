@@ -3,7 +3,7 @@
 - Class: SECURITY
 - State: fixed
 - Found by: an independent review of failover
-- Test: `TestRevivedBucketWithUploadsStaysPrivateAndIsReported` (internal/tools/simulation)
+- Test: `TestRevivedBucketWithUploadsStaysPrivateAndIsReported` (test/simulation)
 - Cost: a control command and the problem `BucketRevived`
 
 The recovery carried no bucket deletions. The fix is the merge of [fencing-01](bug-fencing-01.md).

@@ -3,7 +3,7 @@
 - Class: LOSS
 - State: fixed
 - Found by: an independent test of failovers
-- Test: `TestReplay` (internal/tools/keysearch)
+- Test: `TestReplay` (test/keysearch)
 - Cost: cluster version 3; see [22.1](bug-22.1.md)
 
 During a drain, a versioned self-copy was an edit in place. It now adds a version that sorts directly above its source, and writes a key edit. Its case passes on real processes.

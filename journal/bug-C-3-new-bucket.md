@@ -3,7 +3,7 @@
 - Class: PROMISE
 - State: fixed
 - Found by: a review of the promises
-- Test: `TestBucketCreatedDuringAnOutageExpiresAndCanBeDeleted` (internal/tools/simulation)
+- Test: `TestBucketCreatedDuringAnOutageExpiresAndCanBeDeleted` (test/simulation)
 - Cost: applies to buckets created from cluster version 3
 
 While the old primary was away, a bucket that had been created on the new one answered DeleteBucket with 503, and its lifecycle rules did not run.

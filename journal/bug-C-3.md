@@ -3,7 +3,7 @@
 - Class: PROMISE
 - State: open
 - Found by: a review of the promises
-- Test: `TestEmptyBucketCanBeDeletedDuringAnOutage` (internal/tools/simulation)
+- Test: `TestEmptyBucketCanBeDeletedDuringAnOutage` (test/simulation)
 - Cost: none
 - Known issue: While the old primary is away, DeleteBucket answers 503 for a bucket that is older than the failover, because it may hold unshipped uploads.
 

@@ -3,7 +3,7 @@
 - Class: WRONG
 - State: fixed
 - Found by: an independent test of the fix for forced-empty
-- Test: `TestClusterThatHasLostEveryLogCannotBeForced` (internal/tools/simulation)
+- Test: `TestClusterThatHasLostEveryLogCannotBeForced` (test/simulation)
 - Cost: up to 1 s more if the witness is silent. While the witness runs, a survivor on a backup does not serve the shards that have changed since, and is refused if all have
 
 With every node of `b` wiped and the witness running, the command succeeded, and `b` answered 404 for 16 of 16 shipped objects. If `b` had run beside `a` and restarted, the command succeeded although no shard could serve.

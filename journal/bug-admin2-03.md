@@ -3,7 +3,7 @@
 - Class: LOSS
 - State: fixed
 - Found by: an independent test of the operator's commands
-- Test: `TestControlRecoveryDoesNotReviveRetiredNodes` (internal/tools/simulation)
+- Test: `TestControlRecoveryDoesNotReviveRetiredNodes` (test/simulation)
 - Cost: with three or more spare nodes of one cluster in the file, the command needs `--confirm-unused`. It and `failover --force` take up to 1 s longer if the file has a silent node that is no member
 
 After a rebuild of `b`, `a` and the witness lost their disks while the new `b` was down. The command asked for the old nodes of `b`, and recovered the control group from their state.

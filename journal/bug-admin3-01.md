@@ -3,7 +3,7 @@
 - Class: HANG
 - State: fixed
 - Found by: an independent test of the operator's tools
-- Test: `TestWriteOffCopiesObjectsWithoutTheirUnreadableBodies` (internal/tools/simulation)
+- Test: `TestWriteOffCopiesObjectsWithoutTheirUnreadableBodies` (test/simulation)
 - Cost: one byte in each replication request. A written-off body takes its size on the link and in the receiver's log until its object is deleted
 
 With 5 of 24 objects in an unreadable pack, both commands refused and advised `--write-off`, and with that flag still waited after 70 s. A restored primary served none of the shard's intact objects, and refused the deletes that would have ended the wait.

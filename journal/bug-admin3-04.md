@@ -3,7 +3,7 @@
 - Class: HANG
 - State: fixed
 - Found by: an independent test of the operator's tools
-- Test: `TestNodesWithBlockedDataDisksAreDownUntilTheDisksRespond` (internal/tools/simulation), `TestDiskMonitorSuspendsOnlyWhileTheDiskIsBlocked` (internal/node)
+- Test: `TestNodesWithBlockedDataDisksAreDownUntilTheDisksRespond` (test/simulation), `TestDiskMonitorSuspendsOnlyWhileTheDiskIsBlocked` (internal/node)
 - Cost: a one-byte write and a sync every 5 s on an idle node. If the data disks of all nodes block, reads stop after a minute too, and `status` gets no answer
 
 With `fsfreeze` on one node's data disk, `status` reported three copies and 7 healthy nodes, no repair began, and `node replace` still waited after 75 s. A blocked witness showed no problem.

@@ -3,7 +3,7 @@
 - Class: LOSS
 - State: fixed
 - Found by: an independent test of the operator's tools
-- Test: `TestRestoreRefusesAnUnreadablePackDuringAnElectionInItsSource` (internal/tools/simulation)
+- Test: `TestRestoreRefusesAnUnreadablePackDuringAnElectionInItsSource` (test/simulation)
 - Cost: `rebuild` and `shard restore` wait for a new leader's first scan of its packs; `--write-off` before that scan applies to its shard
 
 The standby was stopped on intact disks, and `status` reported an unreadable pack in the primary. The shard's leader was restarted while `rebuild` polled the primary. The command needed no `--write-off`, and retired the standby's nodes.

@@ -3,7 +3,7 @@
 - Class: LOSS
 - State: fixed
 - Found by: an independent test of the operator's tools
-- Test: `TestExpiredCopiesOfABackupDoNotCountAsRetained` (internal/tools/simulation)
+- Test: `TestExpiredCopiesOfABackupDoNotCountAsRetained` (test/simulation)
 - Cost: if a shard retains copies, a restore from a replica that predates the end of a drain needs `--write-off`, even if that drain added none
 
 A backup held 60 retained copies, which later expired. A second drain left 12 others. `shard restore` from that backup exited with 0, and none of the 12 could be restored.

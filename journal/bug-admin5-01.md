@@ -3,7 +3,7 @@
 - Class: LOSS
 - State: fixed
 - Found by: an independent test of administration
-- Test: `TestControlVotersOnBackupsServeNothingUntilTheyAreRecovered` (internal/tools/simulation), `TestLogIDSeparatesControlGroupsOfOneGeneration` (internal/control)
+- Test: `TestControlVotersOnBackupsServeNothingUntilTheyAreRecovered` (test/simulation), `TestLogIDSeparatesControlGroupsOfOneGeneration` (internal/control)
 - Cost: one short field in each lease renewal, from cluster version 3. If a whole deployment is restored and a node's backup is newer than those of the voters, it needs `control recover`
 
 Four or five voters started on backups while eight other nodes kept running. The voters confirmed each other and granted leases to their own nodes. A revoked key worked there, and

@@ -3,7 +3,7 @@
 - Class: WRONG
 - State: fixed
 - Found by: an independent test of the operator's tools
-- Test: `TestDrainReportDefaultsToTheOtherClusterAfterAForcedFailover` (internal/tools/simulation)
+- Test: `TestDrainReportDefaultsToTheOtherClusterAfterAForcedFailover` (test/simulation)
 - Cost: none
 
 Twelve unshipped uploads were superseded after `failover --to b --force`. The runbook's `drain-report`, without an epoch, reported no settled object.

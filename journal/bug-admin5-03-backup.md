@@ -3,7 +3,7 @@
 - Class: LOSS
 - State: fixed
 - Found by: an independent test of recovery
-- Test: `TestOldStandbyIsNotPromotedAfterTheLossOfAllWatermarks`, `TestOldStandbyIsReconciledAfterAForcedFailoverWithoutWatermarks`, `TestIntactStandbyDrainsAfterAForcedFailoverWithoutWatermarks`, `TestForcedFailoverPromotesAnUnreconciledStandby` (internal/tools/simulation)
+- Test: `TestOldStandbyIsNotPromotedAfterTheLossOfAllWatermarks`, `TestOldStandbyIsReconciledAfterAForcedFailoverWithoutWatermarks`, `TestIntactStandbyDrainsAfterAForcedFailoverWithoutWatermarks`, `TestForcedFailoverPromotesAnUnreconciledStandby` (test/simulation)
 - Cost: if every voter has restarted or lost its disk before `control recover`, or `failover --force` finds no watermark, even an intact standby gets a complete copy, and until then only `failover --force` promotes it
 
 This is the remainder of [admin5-03](bug-admin5-03.md). On real processes, a standby on a backup was promoted automatically and gave 280 wrong answers in one run, including old bytes with status 200.

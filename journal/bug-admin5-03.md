@@ -3,7 +3,7 @@
 - Class: LOSS
 - State: fixed
 - Found by: an independent test of recovery
-- Test: `TestEmptyStandbyIsNotPromotedAfterTheLossOfAllWatermarks` (internal/tools/simulation), `TestStandbyGetsImpliedWatermarksUnlessItsShardsMayBeNew` (internal/control)
+- Test: `TestEmptyStandbyIsNotPromotedAfterTheLossOfAllWatermarks` (test/simulation), `TestStandbyGetsImpliedWatermarksUnlessItsShardsMayBeNew` (internal/control)
 - Cost: if all watermarks are lost and the standby stopped before its shards first elected leaders, it needs `shard restore` although it has lost nothing
 
 The standby, the witness and the primary's two voters started on empty disks. After `control recover`, the standby was promoted automatically and answered 404 for 60 of 60 shipped objects, in 7 of 7 runs.

@@ -3,7 +3,7 @@
 - Class: HANG
 - State: fixed
 - Found by: an independent test of the operator's tools
-- Test: `TestFailoverSucceedsDirectlyAfterARebuild` (internal/tools/simulation)
+- Test: `TestFailoverSucceedsDirectlyAfterARebuild` (test/simulation)
 - Cost: the rebuild of a small store takes a few seconds longer
 
 `rebuild` reported a complete copy, and the primary was killed at once. The control group then had no quorum, and `failover` failed.

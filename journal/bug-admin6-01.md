@@ -3,7 +3,7 @@
 - Class: SECURITY
 - State: fixed
 - Found by: an independent test of the operator's tools
-- Test: `TestCopyWaitsForUploadsAfterItsScan`, `TestWriteOffCoversUploadsAfterTheScanOfACopy` (internal/tools/simulation)
+- Test: `TestCopyWaitsForUploadsAfterItsScan`, `TestWriteOffCoversUploadsAfterTheScanOfACopy` (test/simulation)
 - Cost: a restore or reconciliation also waits for the backlog that has built up during its copy
 
 The seed had missed eight deletes whose tombstones were collected. The keys were uploaded again during the restore. After it, the standby served the deleted content, with its public ACL, until the uploads shipped.

@@ -3,7 +3,7 @@
 - Class: WRONG
 - State: fixed
 - Found by: an independent test of the operator's tools
-- Test: `TestRemovalHoldsACopyUntilALaterVersionHasShipped` (internal/replication), `TestCopyWaitsForUploadsAfterItsScan` (internal/tools/simulation), `TestRebuildTargetStaysFixedDuringContinuousWrites` (internal/control/coordinator)
+- Test: `TestRemovalHoldsACopyUntilALaterVersionHasShipped` (internal/replication), `TestCopyWaitsForUploadsAfterItsScan` (test/simulation), `TestRebuildTargetStaysFixedDuringContinuousWrites` (internal/control/coordinator)
 - Cost: a rebuild also waits for the backlog that has built up during its copy (with four hot keys of 8 MB on a link of 1 MB/s, a restore took 118 and 178 s instead of 4 s)
 
 During the copy, a client uploaded a new version of eight keys and deleted the previous one by its ID. After the command, the standby answered 404, or served a still older version from its seed.

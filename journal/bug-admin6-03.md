@@ -3,7 +3,7 @@
 - Class: WRONG
 - State: fixed
 - Found by: an independent test of the operator's tools
-- Test: `TestCopyWaitsForUploadsAfterItsScan` (internal/tools/simulation)
+- Test: `TestCopyWaitsForUploadsAfterItsScan` (test/simulation)
 - Cost: that of admin6-01
 
 The standby's packs could not be decoded. Twelve keys were overwritten after the copy had passed them. After the restore and a failover, reads of 8 or 9 of them got 503 or timed out.

@@ -3,7 +3,7 @@
 - Class: PROMISE
 - State: fixed
 - Found by: an independent test of the clients
-- Test: `TestLargeHeldWriteIsDelivered` (internal/deploy), `TestHeldWriteNeedsAnOpenConnection` (internal/tools/simulation)
+- Test: `TestLargeHeldWriteIsDelivered` (internal/deploy), `TestHeldWriteNeedsAnOpenConnection` (test/simulation)
 - Cost: a held write with more than about 30 kB of body takes another second
 
 The fix of [clients-02](bug-clients-02.md) answered 503 to every held request whose body could hide a closed connection. Presigned uploads, forms and streams of the JavaScript SDK are not repeated, so they failed.

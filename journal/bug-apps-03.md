@@ -3,7 +3,7 @@
 - Class: PROMISE
 - State: fixed
 - Found by: an independent test of the clients
-- Test: `TestReadThatBeganWithALeaseIsRelayed` (internal/deploy), `TestStandbyRefusesAReadForThePrimaryOnly` (internal/tools/simulation)
+- Test: `TestReadThatBeganWithALeaseIsRelayed` (internal/deploy), `TestStandbyRefusesAReadForThePrimaryOnly` (test/simulation)
 - Cost: none
 
 The fix of [clients-01](bug-clients-01.md) replaced every answer without the role `primary` by a 503, which HAProxy cannot repeat. That included reads that began under the lease, although they miss no write acknowledged before them.

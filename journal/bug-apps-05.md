@@ -3,7 +3,7 @@
 - Class: WRONG
 - State: fixed
 - Found by: an independent test with applications
-- Test: `TestPartCopyAcceptsADateThatHolds`, `TestCompletionRefusesPartsOfTwoContentsUnderOneDate` (internal/tools/simulation)
+- Test: `TestPartCopyAcceptsADateThatHolds`, `TestCompletionRefusesPartsOfTwoContentsUnderOneDate` (test/simulation)
 - Cost: during a drain, a date after the source's own still gets 412 if an unshipped upload may have it
 
 To keep a multipart copy from joining two contents, UploadPartCopy refused every date that could not give a 206. In a versioned bucket that is any date but the object's own.

@@ -3,7 +3,7 @@
 - Class: WRONG
 - State: fixed
 - Found by: an independent test of the clients
-- Test: `TestOneClockOfABareQuorumDatesNoWrite` (internal/tools/simulation)
+- Test: `TestOneClockOfABareQuorumDatesNoWrite` (test/simulation)
 - Cost: none
 
 The fix of [lifecycle-01](bug-lifecycle-01.md) corrects the date of a slow node by the time that no majority has passed. If only three voters answer, that is the fastest clock, so a witness 30 days ahead misdated every

@@ -3,7 +3,7 @@
 - Class: PROMISE
 - State: fixed
 - Found by: the seeded simulation, in a refused CI run
-- Test: `TestRepeatedWriteReportsTheEpochOfItsLastAttempt`, `TestRefusedWriteReportsTheClusterThatItRead` (internal/tools/simulation)
+- Test: `TestRepeatedWriteReportsTheEpochOfItsLastAttempt`, `TestRefusedWriteReportsTheClusterThatItRead` (test/simulation)
 - Cost: none
 
 With seed 44, a self-copy got 404 from "the primary of epoch 2" after epoch 3 had served a request. No write was accepted in the old epoch.

@@ -3,7 +3,7 @@
 - Class: PROMISE
 - State: fixed
 - Found by: the seeded simulation, in a refused CI run
-- Test: `TestSeededFaults` (internal/tools/simulation)
+- Test: `TestSeededFaults` (test/simulation)
 - Cost: in each seed, the faults begin one change of policy later
 
 Seed 87 failed with "no revocation by policy was acknowledged" in 9 of 36 runs.

@@ -3,7 +3,7 @@
 - Class: PROMISE
 - State: fixed
 - Found by: repeated runs of the simulation
-- Test: `TestDrainReportShowsAnEpochThatTheWinningGroupNeverKnew` (internal/tools/simulation)
+- Test: `TestDrainReportShowsAnEpochThatTheWinningGroupNeverKnew` (test/simulation)
 - Cost: none
 
 The test found no superseded key in 10 of 160 runs. It waited until every replica had caught up, which says nothing about the drain.

@@ -3,7 +3,7 @@
 - Class: PROMISE
 - State: fixed
 - Found by: an independent test of clients and connectors
-- Test: `TestMetadataNameBeyondTheLoadBalancersLimitIsOmitted` (internal/tools/simulation)
+- Test: `TestMetadataNameBeyondTheLoadBalancersLimitIsOmitted` (test/simulation)
 - Cost: one more request header from HAProxy
 
 A form upload with a metadata name of 245 bytes or more got 204, and every read of the object through HAProxy then got 502. HAProxy limits a header name to 255 bytes.

@@ -3,7 +3,7 @@
 - Class: PROMISE
 - State: fixed
 - Found by: an independent test of the clients
-- Test: `TestRefusalAfterContinueAsksForNoRepetition` (internal/tools/simulation), `TestCopyRefusedAfterAnInterimResponseAsksForNoRepetition` (internal/s3)
+- Test: `TestRefusalAfterContinueAsksForNoRepetition` (test/simulation), `TestCopyRefusedAfterAnInterimResponseAsksForNoRepetition` (internal/s3)
 - Cost: none
 
 Of 3,202 requests with `Expect` that a node refused after its `100 Continue`, 3,183 got HAProxy's own 500 and 19 stalled.

@@ -3,7 +3,7 @@
 - Class: WRONG
 - State: fixed
 - Found by: an independent test of the clients
-- Test: `TestHeaderEditThatNamesTheCurrentVersionStaysBeneathUnshippedChanges` (internal/tools/simulation)
+- Test: `TestHeaderEditThatNamesTheCurrentVersionStaysBeneathUnshippedChanges` (test/simulation)
 - Cost: during a drain, a self-copy that names a version and replaces its metadata reads the current version too
 
 After a failover, `mc cp --attr` of a key onto itself in a versioned bucket made the old bytes current above an unshipped upload, and undid an unshipped delete.

@@ -3,7 +3,7 @@
 - Class: WRONG
 - State: fixed
 - Found by: an independent test of the clients
-- Test: `TestBatchDeletionThatAFailoverInterruptsAnswers500`, `TestBatchDeletionContinuesAfterASwitchover` (internal/tools/simulation)
+- Test: `TestBatchDeletionThatAFailoverInterruptsAnswers500`, `TestBatchDeletionContinuesAfterASwitchover` (test/simulation)
 - Cost: A repeated batch adds a second delete marker to the keys that were already deleted in a versioned bucket. While a shard is unavailable or overloaded, a batch that needs it gets a 500 instead of a result for each key. With some shards down, a batch of 40 versioned keys took aws-cli 21 s and boto3 32 s instead of 6 to 7 s, and left 3 and 5 markers on each reachable key
 
 `s3cmd del -r` of 4,000 public keys exited with 0 during each of four failovers, and left 27 to 307 of them.

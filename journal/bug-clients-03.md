@@ -3,7 +3,7 @@
 - Class: LOSS
 - State: fixed
 - Found by: an independent test of the clients
-- Test: `TestCopyReportsTheDrainStateOfItsSource` (internal/tools/simulation)
+- Test: `TestCopyReportsTheDrainStateOfItsSource` (test/simulation)
 - Cost: none
 
 A copy that spanned the end of a drain had the old bytes and `x-epochstore-undrained: false`, so the documented move deleted the newest content. The header came from the commit.

@@ -3,7 +3,7 @@
 - Class: PROMISE
 - State: fixed
 - Found by: a review of the console
-- Test: `TestDiagnosis` (internal/admin), `TestResumedTransferDoesNotRaiseTheRate` (internal/replication), `TestLookupShowsTheSupersededChangeOfAnOlderVersion` (internal/tools/simulation), `TestDrainShowsItsProblemsAndWhatItSuperseded` (test/monitoring)
+- Test: `TestDiagnosis` (internal/admin), `TestResumedTransferDoesNotRaiseTheRate` (internal/replication), `TestLookupShowsTheSupersededChangeOfAnOlderVersion` (test/simulation), `TestDrainShowsItsProblemsAndWhatItSuperseded` (test/monitoring)
 - Cost: an open report reads every shard every 2 s until its epoch has drained
 
 | Symptom | Cause | Fix |

@@ -3,7 +3,7 @@
 - Class: LOSS
 - State: fixed
 - Found by: an independent test of the core
-- Test: `TestSwitchoverDropsAbandonedWrite` (internal/tools/simulation)
+- Test: `TestSwitchoverDropsAbandonedWrite` (test/simulation)
 - Cost: a write that crosses an epoch takes 25 ms longer, and gets 503 if its client has half-closed the connection
 
 Deletes that timed out while a switchover held them removed 28 and 42 of 60 later uploads. Nothing told a waiting write that its client had gone.

@@ -3,7 +3,7 @@
 - Class: SECURITY
 - State: fixed
 - Found by: an independent test of the core
-- Test: `TestShareOfNullVersionDoesNotPublishPulledContent`, `TestSelfCopyDoesNotUndoThePulledRevocation` (internal/tools/simulation)
+- Test: `TestShareOfNullVersionDoesNotPublishPulledContent`, `TestSelfCopyDoesNotUndoThePulledRevocation` (test/simulation)
 - Cost: a grantee's edit with `versionId=null` gets 412 if its authorization pulls other content
 
 An ACL edit with `versionId=null` and a self-copy that restates a public ACL both pulled the key before they were evaluated. So the first was bound to content that

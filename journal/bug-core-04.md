@@ -3,7 +3,7 @@
 - Class: LOSS
 - State: fixed
 - Found by: an independent test of the core
-- Test: `TestCopiesOfADeletedBucketCanBeRestoredAndPurged` (internal/tools/simulation)
+- Test: `TestCopiesOfADeletedBucketCanBeRestoredAndPurged` (test/simulation)
 - Cost: none
 
 After a bucket was deleted, its retained copies could be neither restored nor purged. They are keyed by the bucket's ID, while `restore` and `purge` resolved a live bucket by name.

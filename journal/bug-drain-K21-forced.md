@@ -3,7 +3,7 @@
 - Class: HANG
 - State: fixed
 - Found by: an independent test of the fix for drain-K21
-- Test: `TestLostBodyInACompleteCopyBlocksOnlyItsOwnKey`, `TestLostBodyDoesNotKeepAnotherBucketRevived` (internal/tools/simulation)
+- Test: `TestLostBodyInACompleteCopyBlocksOnlyItsOwnKey`, `TestLostBodyDoesNotKeepAnotherBucketRevived` (test/simulation)
 - Cost: a stalled complete copy is scanned like a stalled drain; while an epoch is undrained, the primary's voters list a revived bucket that has objects once a second
 
 The survivor restarted before `failover --force`, and the old primary returned with one lost body. After 25 s, DeleteBucket of an unrelated empty bucket answered 503, and none of 6 due keys had expired.

@@ -3,7 +3,7 @@
 - Class: HANG
 - State: fixed
 - Found by: an independent test of the drain
-- Test: `TestLostBodyDoesNotBlockTheDeletionOfAnotherBucket` (internal/tools/simulation)
+- Test: `TestLostBodyDoesNotBlockTheDeletionOfAnotherBucket` (test/simulation)
 - Cost: applies from cluster version 3; a stalled shard scans its backlog for at most 1% of the time, and a bucket's lifecycle scan restarts when its undrained keys change; the epoch stays undrained, so retained copies and that shard's tombstones are still kept
 
 After the three pack disks of an unshipped upload were replaced, its epoch was undrained after 60 s, DeleteBucket of another bucket answered 503, and nothing expired.

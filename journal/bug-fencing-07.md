@@ -3,7 +3,7 @@
 - Class: WRONG
 - State: fixed
 - Found by: an independent test of failovers
-- Test: `TestForwardedListPartsShowsOnlyShippedParts` (internal/tools/simulation)
+- Test: `TestForwardedListPartsShowsOnlyShippedParts` (test/simulation)
 - Cost: while the old primary forwards, ListParts on it waits for the link, and gets 503 after 5 s like any forwarded read
 
 `handleReadUpload` replied at once, so a forwarded listing showed parts that the old primary lacked once it stopped forwarding. A listing now waits until the upload

@@ -3,7 +3,7 @@
 - Class: LOSS
 - State: fixed
 - Found by: a review of the fix for fencing-11
-- Test: `TestRollbackWithoutWatermarkWaitsForTheAbsentReplica`, `TestRollbackToAGracefulStopWaitsForTheOtherHolder` (internal/multiraft), `TestRollbackDirectlyAfterTheFailureOfAPeerLosesNoWrite` (internal/tools/simulation)
+- Test: `TestRollbackWithoutWatermarkWaitsForTheAbsentReplica`, `TestRollbackToAGracefulStopWaitsForTheOtherHolder` (internal/multiraft), `TestRollbackDirectlyAfterTheFailureOfAPeerLosesNoWrite` (test/simulation)
 - Cost: a write waits for the slowest of three syncs. When a follower fails or stalls, its shards' writes wait once for 0.1 to 0.2 s and a round trip to the control voters, or 0.3 s more if those do not answer. A shard that restarts with two replicas waits for the third if one of the two was excluded, which now takes 0.1 s of missed writes instead of seconds, and applies to a slow node under load. With a slow disk and 30 writes/s, a return one node short left 5 or 6 of 6 shards without a leader in 5 of 5 rounds (before: 0 of 5). If the slow node kept running while the other two crashed and one restarted, the store failed over and unshipped objects were out of reach in 3 of 3 runs (before: 0 of 3). The median write of `bench failback` takes 6.8 to 8.0 ms, against 5.3 to 6.1 ms in 0cf10cc
 
 The fix for [fencing-11](bug-fencing-11.md) records an absence through the watermarks, which takes up to about three seconds. If the other two replicas failed within that time and one was rolled back, it and the

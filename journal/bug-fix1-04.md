@@ -3,7 +3,7 @@
 - Class: SECURITY
 - State: fixed
 - Found by: a review of the fix for clients-09
-- Test: `TestVersionedSelfCopyRefusesTheDateOfAnUnshippedUpload` (internal/tools/simulation)
+- Test: `TestVersionedSelfCopyRefusesTheDateOfAnUnshippedUpload` (test/simulation)
 - Cost: during a drain, a versioned self-copy with a date after the object's own gets 412, as an unversioned one does
 
 A self-copy that adds a version reads its source like a copy to another key, which checked for the date of an undrained epoch only with a range.

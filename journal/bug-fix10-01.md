@@ -3,7 +3,7 @@
 - Class: SECURITY
 - State: fixed
 - Found by: an independent test of the fix for fix9-02
-- Test: `TestReplay` and `TestSearch/sibling-conditions` (internal/tools/keysearch)
+- Test: `TestReplay` and `TestSearch/sibling-conditions` (test/keysearch)
 - Cost: none beyond that of fix8-01-sibling-edit
 
 After a failover, the new primary made a key private with a self-copy. After a failback, the first cluster set a public ACL under the upload's date,

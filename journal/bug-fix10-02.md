@@ -3,7 +3,7 @@
 - Class: SECURITY
 - State: fixed
 - Found by: an independent test of the fix for fix9-02
-- Test: `TestReplay` and `TestSearch/sibling-tags` (internal/tools/keysearch)
+- Test: `TestReplay` and `TestSearch/sibling-tags` (test/keysearch)
 - Cost: in a versioned bucket, tags that a grantee or an edit with a date condition wrote store one more version
 
 After a failover, the new primary copied a key onto itself. After a failback, the owner replaced a tag with `If-Match`, a grantee set it again,

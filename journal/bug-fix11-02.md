@@ -3,7 +3,7 @@
 - Class: SECURITY
 - State: fixed
 - Found by: an independent test of the fix for fix8-01-sibling-edit
-- Test: `TestReplay` and `TestSearch/bound-copies` (internal/tools/keysearch)
+- Test: `TestReplay` and `TestSearch/bound-copies` (test/keysearch)
 - Cost: none; such a copy already wrote a key edit
 
 A self-copy of a public version did not ship. After a failover, the owner made the key private with a self-copy under `x-amz-copy-source-if-match`.

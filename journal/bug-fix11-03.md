@@ -3,7 +3,7 @@
 - Class: SECURITY
 - State: fixed
 - Found by: an independent test of the fix for fix10-01
-- Test: `TestEditWithDateConditionKeepsTagsOfSibling` (internal/tools/keysearch), `TestPolicyMustAcceptEveryTagSet` (internal/policy)
+- Test: `TestEditWithDateConditionKeepsTagsOfSibling` (test/keysearch), `TestPolicyMustAcceptEveryTagSet` (internal/bucket/policy)
 - Cost: such a copy stores both tag sets until its tags are replaced, and a policy is evaluated once for each
 
 A policy denied reads of objects with a tag. After a failover, the new primary copied a key onto itself and set that tag. After a failback, the first cluster replaced

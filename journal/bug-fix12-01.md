@@ -3,7 +3,7 @@
 - Class: HANG
 - State: fixed
 - Found by: an independent test of the fix for record-14-stop
-- Test: `TestNodeWithoutSpaceForItsConfigurationCountsAsDown/forced_failover` (internal/tools/simulation)
+- Test: `TestNodeWithoutSpaceForItsConfigurationCountsAsDown/forced_failover` (test/simulation)
 - Cost: none
 
 Another program filled the data disk of `b1`, and a setting changed. After `a` and the witness had failed, `failover --to b --force` had not returned after 50 s, and nothing accepted writes.

@@ -3,7 +3,7 @@
 - Class: HANG
 - State: fixed
 - Found by: an independent test of the fix for record-14-stop
-- Test: `TestNodeWithoutSpaceForItsConfigurationCountsAsDown/automatic_failover` (internal/tools/simulation)
+- Test: `TestNodeWithoutSpaceForItsConfigurationCountsAsDown/automatic_failover` (test/simulation)
 - Cost: none
 
 With 2 x 6 nodes, two standby nodes of one rack had no space for the configuration. When `a` was killed, no failover happened within 45 s. The same state on the primary caused a failover from a cluster that accepted every upload.

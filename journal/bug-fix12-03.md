@@ -3,7 +3,7 @@
 - Class: PROMISE
 - State: fixed
 - Found by: an independent test of the fix for record-14-stop
-- Test: `TestNodeWithoutSpaceForItsConfigurationCountsAsDown/upload` (internal/tools/simulation)
+- Test: `TestNodeWithoutSpaceForItsConfigurationCountsAsDown/upload` (test/simulation)
 - Cost: none. Uploads still get 507 until the node counts as down
 
 Another program filled the data disk of `a1`, and a setting changed. Every upload got 507 for as long as the disk was full, although two replicas had space.

@@ -3,7 +3,7 @@
 - Class: HANG
 - State: fixed
 - Found by: an independent test of the fix for record-14-stop
-- Test: `TestNodeWithoutSpaceForItsConfigurationCountsAsDown/removal` (internal/tools/simulation)
+- Test: `TestNodeWithoutSpaceForItsConfigurationCountsAsDown/removal` (test/simulation)
 - Cost: none
 
 Another program filled the data disk of `a1`. `node replace a1 a3` had not returned after 150 s.

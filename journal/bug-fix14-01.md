@@ -3,7 +3,7 @@
 - Class: WRONG
 - State: fixed
 - Found by: an independent test of the fix for admin3-01
-- Test: `TestPlaceholdersAreCountedAndRepairedWithoutARead` (internal/tools/simulation), `TestOnlyConsecutiveReadFailuresCountTowardAWriteOff` (internal/replication)
+- Test: `TestPlaceholdersAreCountedAndRepairedWithoutARead` (test/simulation), `TestOnlyConsecutiveReadFailuresCountTowardAWriteOff` (internal/replication)
 - Cost: a 64-byte comparison for each body that a replica applies, and a checksum if it starts with zeros
 
 A rebuild with `--write-off` copied 20 objects as zeros. After the source's fragments returned, `status` was healthy and nothing was repaired, so the loss of the source would have lost the objects.

@@ -3,7 +3,7 @@
 - Class: LOSS
 - State: fixed
 - Found by: an independent test of the fix for admin3-01
-- Test: `TestRestoreRefusesOnlyTheShardWhoseSourceHasALostBody` (internal/tools/simulation)
+- Test: `TestRestoreRefusesOnlyTheShardWhoseSourceHasALostBody` (test/simulation)
 - Cost: a list in the report of a node that has lost bodies
 
 The standby was stopped on intact disks, and `status` reported a body that was corrupt on all replicas of the primary. `rebuild` needed no `--write-off`, retired the standby's nodes, and then waited for that body.

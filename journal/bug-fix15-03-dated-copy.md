@@ -3,7 +3,7 @@
 - Class: SECURITY
 - State: fixed
 - Found by: an independent test of the fixes of key edits
-- Test: `TestSelfCopyWithDateConditionKeepsTagsOfSibling` (internal/shard), `TestSearch/tagging-copies` (internal/tools/keysearch)
+- Test: `TestSelfCopyWithDateConditionKeepsTagsOfSibling` (internal/shard), `TestSearch/tagging-copies` (test/keysearch)
 - Cost: as in fix11-03; the copy shows the sibling's tags even if its date condition would have held for the sibling
 
 A self-copy and its tags did not ship. After a failover, the owner copied the key onto itself under `x-amz-copy-source-if-unmodified-since`, with other tags. After the drain the key had those,

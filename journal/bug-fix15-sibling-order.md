@@ -3,7 +3,7 @@
 - Class: SECURITY
 - State: fixed
 - Found by: a review of the key edits for fix15-03-multipart
-- Test: `TestReplay` (internal/tools/keysearch)
+- Test: `TestReplay` (test/keysearch)
 - Cost: none
 
 A self-copy was revoked, and the revocation did not ship. After a failover, the owner copied the key with `x-amz-copy-source-if-match`, and later published the first copy by its version ID.

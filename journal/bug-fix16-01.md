@@ -3,7 +3,7 @@
 - Class: HANG
 - State: fixed
 - Found by: an independent test of the fix for a slow pack disk
-- Test: `TestLateBackgroundFragmentContinuesIfTheOtherNodesCannotHoldACode` (internal/storage/pack/packstore)
+- Test: `TestLateBackgroundFragmentContinuesIfTheOtherNodesCannotHoldACode` (internal/pack/packstore)
 - Cost: a pack that has no code without its slow disks is written at their rate
 
 On 2 x 3 nodes, one pack disk wrote 1 MB/s. A pack of about 60 MiB timed out after 30 s, was deleted and was written again, without end. `compact` failed.

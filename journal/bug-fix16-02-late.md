@@ -3,7 +3,7 @@
 - Class: PROMISE
 - State: open
 - Found by: an independent test of the fix for fix16-02
-- Test: `TestUploadLimitStartsBeforeASmallLogDiskIsFull` (internal/tools/simulation)
+- Test: `TestUploadLimitStartsBeforeASmallLogDiskIsFull` (test/simulation)
 - Cost: none
 - Known issue: If small uploads outpace packing, and a log disk has room for only a few minutes of them, it can fill before the limit starts. Uploads then get 507 instead of `503 SlowDown`. Nothing is lost.
 

@@ -3,7 +3,7 @@
 - Class: PROMISE
 - State: fixed
 - Found by: an independent test of the fix for a slow pack disk
-- Test: `TestUploadLimitFollowsTheFullestReplica` (internal/tools/simulation)
+- Test: `TestUploadLimitFollowsTheFullestReplica` (test/simulation)
 - Cost: one byte in the heartbeat responses of a node whose log exceeds its free space. Its shards then pack young bodies too
 
 On 2 x 3 nodes with pack disks of 1.5 MB/s and uploads of 5 MB/s, a follower's data disk of 400 MiB was full after 110 s. No upload was throttled, and about two thirds then got 507. Nothing was lost.

@@ -3,7 +3,7 @@
 - Class: HANG
 - State: fixed
 - Found by: an independent test of the fix for fix12-01
-- Test: `TestForcedFailoverSucceedsAsTheFirstChangeOnAFullDisk` (internal/tools/simulation)
+- Test: `TestForcedFailoverSucceedsAsTheFirstChangeOnAFullDisk` (test/simulation)
 - Cost: the command makes each node write and remove one file of the size of its control data
 
 Another program filled the data disk of `b1`, and no setting changed. After `a` and the witness had failed, `failover --to b --force` had not returned after 50 s, and no node was primary, in 2 of 2 runs.

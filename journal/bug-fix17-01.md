@@ -3,7 +3,7 @@
 - Class: LOSS
 - State: fixed
 - Found by: an independent test of the fix for fix14-02
-- Test: `TestRestoreRefusesALostBodyAfterARestartOfItsSource` (internal/tools/simulation), `TestRescanIsPendingUntilAWholePassEnds` (internal/storage/scrub)
+- Test: `TestRestoreRefusesALostBodyAfterARestartOfItsSource` (test/simulation), `TestRescanIsPendingUntilAWholePassEnds` (internal/storage/scrub)
 - Cost: one flush of the index at the first lost body; after a node restarts with lost bodies, `rebuild` and `shard restore` refuse for all its shards until its scrub ends, and `--write-off` in that time applies to all of them
 
 The standby was stopped on intact disks, and `status` reported a body that was corrupt on all replicas of the primary. After a rolling restart of the primary, `rebuild` needed no `--write-off` and retired the standby's nodes.

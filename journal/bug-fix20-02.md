@@ -3,7 +3,7 @@
 - Class: SECURITY
 - State: fixed
 - Found by: an independent test of the fixes of key edits
-- Test: `TestCopyOfAlternativeTagsNeedsPermissionToReadTags` (internal/tools/keysearch)
+- Test: `TestCopyOfAlternativeTagsNeedsPermissionToReadTags` (test/keysearch)
 - Cost: a copy is authorized once more for each alternative
 
 A public version showed no tags, and had `t=secret` as an alternative. A user with only `READ` copied it to a bucket of their own, and could then test the hidden value with a policy there. No release has alternatives.

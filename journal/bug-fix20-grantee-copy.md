@@ -3,7 +3,7 @@
 - Class: SECURITY
 - State: fixed
 - Found by: an independent test of the fixes of key edits
-- Test: `TestGranteeCopyKeepsRestrictionsOfSibling` (internal/tools/keysearch)
+- Test: `TestGranteeCopyKeepsRestrictionsOfSibling` (test/keysearch)
 - Cost: such a copy also shows the sibling's tags, and loses the grants that it lacks, if the sibling would have let the user read it
 
 In epoch 2 the owner copied a key onto itself, and made the copy private or gave it a tag that a policy denies. That did not ship. In epoch 3 a user with `WRITE` on the bucket, who could still read the source,

@@ -3,7 +3,7 @@
 - Class: PROMISE
 - State: fixed
 - Found by: an independent test of the fix for record-19-versions
-- Test: `TestVersionOfAnOutageValidatesAfterTheDrain` (internal/tools/simulation), `TestLatestDateOfAnEpochExcludesLaterEpochs` (internal/shard)
+- Test: `TestVersionOfAnOutageValidatesAfterTheDrain` (test/simulation), `TestLatestDateOfAnEpochExcludesLaterEpochs` (internal/shard)
 - Cost: format: up to eight more dates in a shard's state and report; an epoch that drains after more than eight later epochs with writes gets a higher bound, so some of their dates give 200
 
 With correct clocks, cluster a stopped, b took over and wrote versions, and a returned. After the drain, `If-Modified-Since` with such a version's own date gave 200 on both clusters, for good.

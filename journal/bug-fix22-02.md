@@ -3,7 +3,7 @@
 - Class: PROMISE
 - State: fixed
 - Found by: an independent test of the unreleased fixes
-- Test: `TestShutdownOfAWholeClusterFinishesTheUploadsOfEveryNode` (internal/tools/simulation)
+- Test: `TestShutdownOfAWholeClusterFinishesTheUploadsOfEveryNode` (test/simulation)
 - Cost: a node exits up to 10 s later while another node of its cluster is finishing its requests, which also delays the failover from a cluster that is shut down. A peer that does not answer delays the exit by up to 1 s
 
 Six nodes got SIGTERM together, and uploads through one of them ended 1.5 to 3.5 s later. Of 72, 39 got 500 or 503. Before the fix for [lead4-one-short](bug-lead4-one-short.md), 14 did.

@@ -3,7 +3,7 @@
 - Class: PROMISE
 - State: open
 - Found by: a check of the fix for fix24-01
-- Test: `TestSwitchoverForwardsTheLastUploadOfADistantLoadBalancer` (internal/tools/simulation)
+- Test: `TestSwitchoverForwardsTheLastUploadOfADistantLoadBalancer` (test/simulation)
 - Cost: none
 - Known issue: If HAProxy's round trip to the old primary exceeds about 450 ms, a switchover can refuse an upload of over 30 kB, or with `Expect`, with 503 and no effect. Repeat it, as the SDKs do.
 

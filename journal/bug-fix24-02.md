@@ -3,7 +3,7 @@
 - Class: PROMISE
 - State: fixed
 - Found by: a tester of the load balancer, with a delaying relay
-- Test: `TestShutdownKeepsIdleConnectionsForADistantLoadBalancer` (internal/tools/simulation)
+- Test: `TestShutdownKeepsIdleConnectionsForADistantLoadBalancer` (test/simulation)
 - Cost: a node that has served HAProxy takes 4 s longer to stop, so the failover after a SIGTERM to a whole cluster starts that much later
 
 With 200 keep-alive clients over HTTPS, six restarts closed 5 of 4,482 requests without a response at a round trip of 80 ms, and 19 of 4,210 at 200 ms.

@@ -3,7 +3,7 @@
 - Class: PROMISE
 - State: fixed
 - Found by: an independent test of the fix for fix22-02
-- Test: `TestStaggeredShutdownFinishesTheUploadsOfTheLastNode` (internal/tools/simulation)
+- Test: `TestStaggeredShutdownFinishesTheUploadsOfTheLastNode` (test/simulation)
 - Cost: a stopping node polls every node of its cluster for as long as any is finishing requests
 
 Six nodes were stopped 0.4 to 0.5 s apart. Of 48 uploads through the last one, 23 got 500 or 503, and one shard could not return one node short.

@@ -3,7 +3,7 @@
 - Class: SECURITY
 - State: fixed
 - Found by: an independent test of the fix for client5-01
-- Test: `TestSelfCopyThatNamesThePulledVersionHasItsOwnACL` (internal/tools/simulation)
+- Test: `TestSelfCopyThatNamesThePulledVersionHasItsOwnACL` (test/simulation)
 - Cost: none
 
 During a drain, the owner copied an unshipped public version onto its key, with the one grant that the shipped version had. The copy stayed public.

@@ -3,7 +3,7 @@
 - Class: WRONG
 - State: fixed
 - Found by: an independent test of the fix for client5-01
-- Test: `TestHeaderEditFailsIfItsPullReplacesTheNamedVersion` (internal/tools/simulation)
+- Test: `TestHeaderEditFailsIfItsPullReplacesTheNamedVersion` (test/simulation)
 - Cost: during a drain, the restoration of a version with new metadata can get 412 once
 
 A self-copy named the version that its client had seen as current. Its pull brought a newer upload or a delete marker, so the copy counted as a restoration and made the stale bytes current.

@@ -3,7 +3,7 @@
 - Class: SECURITY
 - State: fixed
 - Found by: an independent test of the fixes for dates
-- Test: `TestEditRefusesASharedDate` (internal/tools/simulation)
+- Test: `TestEditRefusesASharedDate` (test/simulation)
 - Cost: an edit of an object whose date is shared needs `If-Match` or a later date
 
 The fix of [record-9](bug-record-9.md) kept a shared date from validating reads, but not edits. With three uploads in one second, PutObjectAcl under the date of the second one published the third.

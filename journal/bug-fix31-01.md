@@ -3,7 +3,7 @@
 - Class: LOSS
 - State: fixed
 - Found by: an independent test of the fix for admin5-03-backup
-- Test: `TestReplicaThatReturnsToARolledBackGroupDoesNotDiverge`, `TestAssignedReplicaThatTheBackupsLackDoesNotDiverge`, `TestRestartBesideALeaderChangesNoTerm` (internal/multiraft), `TestStandbyReplicaThatMissedTheReconciliationLosesNoLaterWrite` (internal/tools/simulation)
+- Test: `TestReplicaThatReturnsToARolledBackGroupDoesNotDiverge`, `TestAssignedReplicaThatTheBackupsLackDoesNotDiverge`, `TestRestartBesideALeaderChangesNoTerm` (internal/multiraft), `TestStandbyReplicaThatMissedTheReconciliationLosesNoLaterWrite` (test/simulation)
 - Cost: no message and no stored field. The returning node needs an empty disk, and its shards have two replicas until then
 
 Nodes b0 and b1 started on backups, the other voters on empty disks, and the intact b2 was down. After `control recover`, a restore of a and further writes, b2 returned, and the primary role moved to b.

@@ -3,7 +3,7 @@
 - Class: SECURITY
 - State: fixed
 - Found by: an independent test of the fixes for fix28-01 and fix28-02
-- Test: `TestSuspendedSelfCopyDoesNotPublishWhatItPulls`, `TestVersionedSelfCopyFailsIfItsPullReplacesTheNullVersion` (internal/tools/simulation)
+- Test: `TestSuspendedSelfCopyDoesNotPublishWhatItPulls`, `TestVersionedSelfCopyFailsIfItsPullReplacesTheNullVersion` (test/simulation)
 - Cost: with versioning suspended, a self-copy that has pulled reads its record once more
 
 With versioning suspended, the owner edited a header during a drain and restated `public-read`. The copy pulled a revocation or a private upload, and made the result public.

@@ -3,7 +3,7 @@
 - Class: SECURITY
 - State: fixed
 - Found by: an independent test of the fix for fix28-01
-- Test: `TestSelfCopyThatRejectsTheUnpulledVersionHasItsOwnACL` (internal/tools/simulation)
+- Test: `TestSelfCopyThatRejectsTheUnpulledVersionHasItsOwnACL` (test/simulation)
 - Cost: none
 
 During a drain, the owner copied an unshipped public upload onto its key, with the one grant that the shipped content had, and with a condition that rejected the shipped content. The copy stayed public.

@@ -3,7 +3,7 @@
 - Class: PROMISE
 - State: fixed
 - Found by: an independent test of the fix for ci-16
-- Test: `TestRefusedWriteReportsTheClusterThatItRead`, `TestRefusalOfABodyReportsTheCurrentEpoch` (internal/tools/simulation)
+- Test: `TestRefusedWriteReportsTheClusterThatItRead`, `TestRefusalOfABodyReportsTheCurrentEpoch` (test/simulation)
 - Cost: none
 
 At the end of a switchover's forwarding, `InvalidPart` and `BucketNotEmpty` named cluster a although they had read cluster b. A slow part got `BadDigest` with an epoch that had long ended, which was a regression from [ci-16](bug-ci-16.md). Every status was correct.

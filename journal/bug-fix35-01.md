@@ -3,7 +3,7 @@
 - Class: WRONG
 - State: fixed
 - Found by: an independent test of the attempt at client6-01
-- Test: `TestHeaderEditThatRemovesExpiresStaysBeneathAnUnshippedUpload` (internal/tools/simulation)
+- Test: `TestHeaderEditThatRemovesExpiresStaysBeneathAnUnshippedUpload` (test/simulation)
 - Cost: client6-01 is open again
 
 An edit by version ID that only removed `Expires`, or an `mc cp --attr` that changed nothing on the stale version, superseded an unshipped upload, and undid a delete or the revocation of a tag.

@@ -3,7 +3,7 @@
 - Class: SECURITY
 - State: fixed
 - Found by: an independent test of the fix for fix32-01
-- Test: `TestSelfCopyOfANoncurrentNullVersionFailsOnlyIfItsPullReplacesIt` (internal/tools/simulation)
+- Test: `TestSelfCopyOfANoncurrentNullVersionFailsOnlyIfItsPullReplacesIt` (test/simulation)
 - Cost: none
 
 An unshipped private upload had replaced a noncurrent `null` version. A copy of that version with `REPLACE` and a public ACL pulled the upload and published it. If the pull had only removed the version above, the copy got a needless 412.

@@ -3,7 +3,7 @@
 - Class: PROMISE
 - State: fixed
 - Found by: an independent test of the fix for fix35-02
-- Test: `TestSelfCopyOfANoncurrentNullVersionFailsOnlyIfItsPullReplacesIt` (internal/tools/simulation)
+- Test: `TestSelfCopyOfANoncurrentNullVersionFailsOnlyIfItsPullReplacesIt` (test/simulation)
 - Cost: the histories that this refusal covered are part of fix37-01
 
 Beneath a version of the new epoch, every attempt got 412 while a large upload was pending. A copy whose `If-Match` named the pulled upload got one needless 412. Both were regressions from [fix35-02](bug-fix35-02.md).

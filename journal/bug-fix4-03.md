@@ -3,7 +3,7 @@
 - Class: PROMISE
 - State: fixed
 - Found by: an independent test of the fix for ops-07
-- Test: `TestStatusTellsTheFirstHistoryFromTheSecond` (internal/tools/simulation)
+- Test: `TestStatusTellsTheFirstHistoryFromTheSecond` (test/simulation)
 - Cost: none
 
 The problem listed two sets of nodes in the order of their random IDs, and advised starting "those nodes" on empty disks. The intact set is the one that serves nothing, so it looks like the broken one.

@@ -3,7 +3,7 @@
 - Class: SECURITY
 - State: fixed
 - Found by: an independent test of the fix for record2-02
-- Test: `TestBoundRevocationReachesUnshippedSelfCopy` (internal/shard), `TestReplay` (internal/tools/keysearch)
+- Test: `TestBoundRevocationReachesUnshippedSelfCopy` (internal/shard), `TestReplay` (test/keysearch)
 - Cost: during a drain, a bound edit of a versioned key writes a key edit, as an unconditional one does
 
 After a failover, the new primary copied a public version onto itself. After a failback, the first cluster narrowed that version's ACL with

@@ -3,7 +3,7 @@
 - Class: SECURITY
 - State: fixed
 - Found by: a tester who reviewed the fix of record2-02
-- Test: `TestReplay` and `TestSearch/sibling-edits` (internal/tools/keysearch)
+- Test: `TestReplay` and `TestSearch/sibling-edits` (test/keysearch)
 - Cost: none
 
 After a failover, the new primary copied a version onto itself. After a failback, the first cluster edited that version with `If-Match` or

@@ -3,7 +3,7 @@
 - Class: SECURITY
 - State: fixed
 - Found by: a tester who reviewed the fix of fix8-01
-- Test: `TestReplay` and `TestSearch/sibling-grants` (internal/tools/keysearch)
+- Test: `TestReplay` and `TestSearch/sibling-grants` (test/keysearch)
 - Cost: 16 bytes for each record in memory, and one stored byte for a marked register
 
 After a failover, the new primary made a key private with a self-copy. After a failback, the first cluster narrowed the source's ACL by its

@@ -3,7 +3,7 @@
 - Class: PROMISE
 - State: fixed
 - Found by: a tester who reviewed the fix of fix8-01
-- Test: `TestReplay` and `TestSearch/copy-grantees` (internal/tools/keysearch)
+- Test: `TestReplay` and `TestSearch/copy-grantees` (test/keysearch)
 - Cost: none beyond that of units-10
 
 The owner made a version private, and then restored its grantee. Neither edit shipped. After a failover, the owner copied the key onto itself,

@@ -3,7 +3,7 @@
 - Class: WRONG
 - State: fixed
 - Found by: a reading of the code during an independent test of the fix for ops-07
-- Test: `TestEmptyClusterCannotBeForced` (internal/tools/simulation)
+- Test: `TestEmptyClusterCannotBeForced` (test/simulation)
 - Cost: a cluster in which every node is empty cannot be forced. See also [admin2-02](bug-admin2-02.md)
 
 With every node of `b` wiped and the other sites down, the command forked the initial configuration. `b` then served a store without buckets. That state had no `HistoryID`, so it matched every history.

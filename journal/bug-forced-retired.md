@@ -3,7 +3,7 @@
 - Class: WRONG
 - State: fixed
 - Found by: a reading of the code during an independent test of recovery
-- Test: `TestClusterThatARebuildRetiredCannotBeForced`, `TestClusterWithSparesIsForcedOnceTheyAreConfirmedAsUnused` (internal/tools/simulation)
+- Test: `TestClusterThatARebuildRetiredCannotBeForced`, `TestClusterWithSparesIsForcedOnceTheyAreConfirmedAsUnused` (test/simulation)
 - Cost: with three or more spare nodes of the survivor in the file, the command needs `--confirm-unused` and takes up to 1 s longer
 
 Nodes that were down during the rebuild do not know that they are retired, and no node that knows is reachable. The forced failover promoted them with their old data.

@@ -3,7 +3,7 @@
 - Class: SECURITY
 - State: fixed
 - Found by: an independent test of access control
-- Test: `TestCompactErasesTagsThatABoundEditReplaced` (internal/tools/simulation), `TestUnboundValuesAreErasedWhetherTheEditPrecedesOrFollowsTheScan` (internal/shard)
+- Test: `TestCompactErasesTagsThatABoundEditReplaced` (test/simulation), `TestUnboundValuesAreErasedWhetherTheEditPrecedesOrFollowsTheScan` (internal/shard)
 - Cost: applies from cluster version 3; one scan of every record, for which the first `compact` waits, and one more row write per conditional edit
 
 A bound edit keeps the previous values in `Record.Unbound`, and nothing dropped them. They matter only for content that drains in beneath them, and none

@@ -3,7 +3,7 @@
 - Class: SECURITY
 - State: fixed
 - Found by: an independent test of access
-- Test: `TestDenialReportsAPullOnlyToPermittedReaders` (internal/tools/simulation)
+- Test: `TestDenialReportsAPullOnlyToPermittedReaders` (test/simulation)
 - Cost: if the old primary does not answer a pull, the 403 of a reader whom only the unshipped ACL would allow does not say `incomplete`
 
 Only a key that exists is pulled, so `x-epochstore-pulled` in a 403 told an anonymous client which private keys had an unshipped change.

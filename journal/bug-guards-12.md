@@ -3,7 +3,7 @@
 - Class: SECURITY
 - State: fixed
 - Found by: an independent test of access guards
-- Test: `TestDrainPublishesNoObjectUnderADeletedPolicy` (internal/tools/simulation)
+- Test: `TestDrainPublishesNoObjectUnderADeletedPolicy` (test/simulation)
 - Cost: the drain starts only after the merge; one more field in the header of replication requests
 
 12 objects that were never public were served anonymously for 21 s, because shipping and pulls did not wait for the recovery of the bucket settings.

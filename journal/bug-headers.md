@@ -3,7 +3,7 @@
 - Class: PROMISE
 - State: fixed
 - Found by: an independent check of the clients' record
-- Test: `TestForwardedWritesReportTheirLeaseAndVersion` (internal/tools/simulation)
+- Test: `TestForwardedWritesReportTheirLeaseAndVersion` (test/simulation)
 - Cost: upload steps have a version only from cluster version 3
 
 Successful CreateMultipartUpload, UploadPart and bucket changes said `fenced` or `standby` around a change of epoch, because their role was sampled for the response. They had no `x-epochstore-version`.

@@ -3,7 +3,7 @@
 - Class: WRONG
 - State: fixed
 - Found by: an independent test of the core
-- Test: `TestSelfCopyInTransitLabelsNoOtherVersion` (internal/tools/simulation)
+- Test: `TestSelfCopyInTransitLabelsNoOtherVersion` (test/simulation)
 - Cost: none
 
 The key edit of a private self-copy counts as a revocation, so it merged whole before the copy's body arrived. Its headers reached the previous version, and reverted later.

@@ -3,7 +3,7 @@
 - Class: PROMISE
 - State: open
 - Found by: an independent test of the core
-- Test: `TestEditsOfAVersionedKeyShareTheirBacklogEntries` (internal/tools/simulation)
+- Test: `TestEditsOfAVersionedKeyShareTheirBacklogEntries` (test/simulation)
 - Cost: none
 - Known issue: While an epoch is undrained, each edit of a versioned key without a version ID adds a backlog entry, and thousands of edits of one key ship slowly.
 

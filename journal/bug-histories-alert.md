@@ -3,7 +3,7 @@
 - Class: PROMISE
 - State: fixed
 - Found by: a reading of the code during an independent test of the fix for ops-07
-- Test: `TestMetricsReportAnotherHistoryWhileItsNodesRun` (internal/tools/simulation)
+- Test: `TestMetricsReportAnotherHistoryWhileItsNodesRun` (test/simulation)
 - Cost: none
 
 The diagnosis needed reports from two histories. Metrics and consoles run on nodes, which refuse the other history's connections, so only `epochstore status` showed the problem.

@@ -3,7 +3,7 @@
 - Class: PROMISE
 - State: fixed
 - Found by: a review of the handling of full disks
-- Test: `TestCompactErasesWhileThePackDisksAreFull`, `TestCompactWaitsForSpaceToRewriteAPack` (internal/tools/simulation)
+- Test: `TestCompactErasesWhileThePackDisksAreFull`, `TestCompactWaitsForSpaceToRewriteAPack` (test/simulation)
 - Cost: if no rewrite fits, `compact` fails after 30 s instead of at once. Status 0 no longer means that the log holds no bodies
 
 On 2 x 3 nodes that uploads had filled, `compact` exited with 1 and `too few nodes have room on their pack disks`, both before and after a purge of half the objects, in 2 of 2 runs.

@@ -3,7 +3,7 @@
 - Class: SECURITY
 - State: fixed
 - Found by: a review of the fix of fix11-03
-- Test: `TestReplay` (internal/tools/keysearch)
+- Test: `TestReplay` (test/keysearch)
 - Cost: none
 
 After a failover, the new primary copied a key onto itself, tagged the copy and removed the source. After a failback, the first cluster copied that source again.

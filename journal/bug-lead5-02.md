@@ -3,7 +3,7 @@
 - Class: LOSS
 - State: fixed
 - Found by: an independent review of failover
-- Test: `TestRepeatedDeletionUndoesNoLaterChange` (internal/control), `TestRevivedBucketIsKeptAfterALaterCreateBucket` (internal/tools/simulation)
+- Test: `TestRepeatedDeletionUndoesNoLaterChange` (internal/control), `TestRevivedBucketIsKeptAfterALaterCreateBucket` (test/simulation)
 - Cost: after a forced failover, the first CreateBucket for each existing bucket takes a second control command
 
 A forced primary acknowledged a CreateBucket or a policy for a bucket whose deletion it had missed. The merge removed the policy, and the bucket was deleted after the drain. Only objects and open uploads kept it, and a CreateBucket for an existing bucket left no record.

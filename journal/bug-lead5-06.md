@@ -3,7 +3,7 @@
 - Class: WRONG
 - State: fixed
 - Found by: an independent test of the operator's tools
-- Test: `TestFirstErasureRetriesBeforeItDiscardsAManifest` (internal/tools/simulation)
+- Test: `TestFirstErasureRetriesBeforeItDiscardsAManifest` (test/simulation)
 - Cost: if the first erasure fails, `erased_through` is a quarter of the deadline earlier until the next one
 
 With one of three nodes down, a new deployment discarded manifests within minutes. The manual allows that only after a sixteenth of the erasure deadline. No object was lost, but a rewrite of such a pack has to scan the rows.

@@ -3,7 +3,7 @@
 - Class: HANG
 - State: fixed
 - Found by: an independent test of the operator's tools
-- Test: `TestCloseDiscardsThePiecesThatWaitForASlowDisk` (internal/storage/pack/packstore)
+- Test: `TestCloseDiscardsThePiecesThatWaitForASlowDisk` (internal/pack/packstore)
 - Cost: none
 
 With a pack disk of 1 MB/s, a SIGTERM took 61 s and the node exited with status 1.

@@ -3,7 +3,7 @@
 - Class: WRONG
 - State: fixed
 - Found by: an independent test of recovery
-- Test: `TestPrimaryWipedBeforeItsFirstWatermarkServesNoEmptyStore` (internal/tools/simulation)
+- Test: `TestPrimaryWipedBeforeItsFirstWatermarkServesNoEmptyStore` (test/simulation)
 - Cost: the first upload of a new deployment takes 0.13 to 0.56 s instead of 0.04 to 0.08 s; the control leader looks up three watermarks per shard, twice in each renewal
 
 On 2 x 3 nodes, 50 objects were uploaded and shipped directly after the first start, and every node of the primary then restarted on empty disks.

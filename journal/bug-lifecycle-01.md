@@ -3,7 +3,7 @@
 - Class: LOSS
 - State: fixed
 - Found by: an independent test of lifecycle rules
-- Test: `TestSlowClockDoesNotAgeNewUploads` (internal/tools/simulation)
+- Test: `TestSlowClockDoesNotAgeNewUploads` (test/simulation)
 - Cost: each node asks the voters for the time every 3 s, and a write before its first sample can wait up to 1 s. While only a bare majority answers, one clock of it that is far ahead dates writes ahead
 
 Forms, version 2 URLs and anonymous uploads pass a slow clock, which then dated them 40 days early.

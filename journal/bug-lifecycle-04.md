@@ -3,7 +3,7 @@
 - Class: PROMISE
 - State: fixed
 - Found by: an independent test of lifecycle rules and uploads
-- Test: `TestAccessLogHasEveryRequestWithTheBytesSent` (internal/tools/simulation)
+- Test: `TestAccessLogHasEveryRequestWithTheBytesSent` (test/simulation)
 - Cost: a download's line is written at its end, so a crash loses those of downloads in progress
 
 Requests that failed in the HTTP parser were in neither the log nor the metrics, because `handleParseError` recorded nothing. A canceled download counted its whole `Content-Length`, and a refused HEAD the body that is never sent.

@@ -3,7 +3,7 @@
 - Class: PROMISE
 - State: fixed
 - Found by: a review of the fixes for pack disks
-- Test: `TestPreviousDirectoryOfAMovedDiskIsNotReportedAsLost` (internal/tools/simulation)
+- Test: `TestPreviousDirectoryOfAMovedDiskIsNotReportedAsLost` (test/simulation)
 - Cost: none
 
 After a disk was mounted at another path and `disk add` had accepted it, `status` kept reporting `PackDiskLost` for the previous path.

@@ -3,7 +3,7 @@
 - Class: LOSS
 - State: fixed
 - Found by: an independent test of the operator's tools
-- Test: `TestEmptyDataDirectoriesDoNotAttachUsedPackDisks` (internal/tools/simulation)
+- Test: `TestEmptyDataDirectoriesDoNotAttachUsedPackDisks` (test/simulation)
 - Cost: empty marker files in the data directory. A node with a new data directory attaches its used pack disks only once the control group has answered
 
 Empty data directories formed a second deployment with the same `deployment_id`. It attached the pack disks, issued the same pack numbers and deleted the old fragments: 60 of 60 objects were lost.

@@ -3,7 +3,7 @@
 - Class: PROMISE
 - State: fixed
 - Found by: an independent test of the operator's tools
-- Test: `TestWipedNodeWaitsForItsLateMount` (internal/tools/simulation)
+- Test: `TestWipedNodeWaitsForItsLateMount` (test/simulation)
 - Cost: a new node formats a directory that is no mount point only once the control group has answered
 
 The node decided that a directory was new from its initial configuration, which lists no disks. It now waits for the control group, unless a file system is mounted there.

@@ -3,7 +3,7 @@
 - Class: LOSS
 - State: fixed
 - Found by: an independent test of the operator's tools
-- Test: `TestRetentionStartsAfterTheDrain` (internal/tools/simulation)
+- Test: `TestRetentionStartsAfterTheDrain` (test/simulation)
 - Cost: retained copies of every epoch stay for as long as any epoch is undrained
 
 The period ran from a shard's last retained copy, so 12 of 12 copies were gone when a long drain ended.

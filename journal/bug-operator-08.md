@@ -3,7 +3,7 @@
 - Class: SECURITY
 - State: fixed
 - Found by: an independent test of the operator's tools
-- Test: `TestRestoreFromARestoredPeerRevivesNoPurgedCopy` (internal/tools/simulation)
+- Test: `TestRestoreFromARestoredPeerRevivesNoPurgedCopy` (test/simulation)
 - Cost: a rebuild or restore also copies one row for each prefix that was ever purged, from cluster version 3
 
 A replica missed a purge. After a rebuild of the other cluster and a restore from that replica, `restore` wrote back 12 of 12 purged uploads.

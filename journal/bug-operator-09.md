@@ -3,7 +3,7 @@
 - Class: LOSS
 - State: fixed
 - Found by: an independent test of the operator's tools
-- Test: `TestRestoreWithoutWriteOffKeepsRetainedCopies` (internal/tools/simulation)
+- Test: `TestRestoreWithoutWriteOffKeepsRetainedCopies` (test/simulation)
 - Cost: a standby that has lost retained copies is restored or rebuilt only with `--write-off`; the control state has two more fields, from cluster version 3
 
 After a standby lost its disks, both commands exited with 0, none of its 12 retained copies could be restored, and `drain-report --list` printed nothing.

@@ -3,7 +3,7 @@
 - Class: LOSS
 - State: fixed
 - Found by: an independent test of the operator's tools
-- Test: `TestRestoreRefusesASourceWithoutAQuorum` (internal/tools/simulation)
+- Test: `TestRestoreRefusesASourceWithoutAQuorum` (test/simulation)
 - Cost: without `--write-off`, a restore cannot start while the other cluster is unreachable
 
 The standby's replicas of a shard were stopped with intact disks, and the primary had lost the same shard. `shard restore b --all` was accepted

@@ -3,7 +3,7 @@
 - Class: SECURITY
 - State: fixed
 - Found by: an independent test of the operator's tools
-- Test: `TestForcedFailoverRetainsDeletedObjectsOnlyOfVersionedBuckets` (internal/tools/simulation)
+- Test: `TestForcedFailoverRetainsDeletedObjectsOnlyOfVersionedBuckets` (test/simulation)
 - Cost: until the other cluster has drained or is written off, deletes and overwrites on a forced cluster free no space
 
 The fix of [22.4](bug-22.4.md) retains what a forced cluster replaces, because a skipped epoch may have enabled versioning. Nothing released those copies, so for seven days after the drain

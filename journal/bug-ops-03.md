@@ -3,7 +3,7 @@
 - Class: LOSS
 - State: fixed
 - Found by: an independent test of the operator's tools
-- Test: `TestRevivedBucketKeepsItsOpenUploads` (internal/tools/simulation)
+- Test: `TestRevivedBucketKeepsItsOpenUploads` (test/simulation)
 - Cost: a revived bucket also stays, private and reported, for an upload that was open before its deletion
 
 The fix of [22.10](bug-22.10.md) deletes a revived bucket again unless it has objects. DeleteBucket aborts open uploads, so parts that the forced primary had acknowledged were lost.

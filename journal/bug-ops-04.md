@@ -3,7 +3,7 @@
 - Class: LOSS
 - State: fixed
 - Found by: an independent test of the operator's tools
-- Test: `TestOldDisksThatReturnBeforeTheWitnessAreRejected`, `TestOldDisksThatReturnBeforeTheOnlyCurrentVoterAreRejected` (internal/tools/simulation)
+- Test: `TestOldDisksThatReturnBeforeTheWitnessAreRejected`, `TestOldDisksThatReturnBeforeTheOnlyCurrentVoterAreRejected` (test/simulation)
 - Cost: after a forced failover, the other cluster drains only once the witness and every node of the survivor have joined, on any disk, or are being removed
 
 Only the witness had the last watermarks of the stopped primary. The primary returned on snapshots before the witness, and its epoch drained without 200 acknowledged objects.

@@ -3,7 +3,7 @@
 - Class: WRONG
 - State: fixed
 - Found by: an independent test of the operator's tools
-- Test: `TestDrainReportShowsAnEpochThatTheWinningGroupNeverKnew` (internal/tools/simulation)
+- Test: `TestDrainReportShowsAnEpochThatTheWinningGroupNeverKnew` (test/simulation)
 - Cost: none
 
 Eight uploads of epoch 1002 were superseded and retained, but every listed epoch had an empty report, and `drain-report 1002` said that the epoch was never activated.

@@ -3,7 +3,7 @@
 - Class: LOSS
 - State: fixed
 - Found by: an independent test of the operator's tools
-- Test: `TestControlRecoveryNeedsAMajorityOfThePrimary` (internal/tools/simulation)
+- Test: `TestControlRecoveryNeedsAMajorityOfThePrimary` (test/simulation)
 - Cost: `control recover` needs a majority of the primary's nodes
 
 Each cluster started a new control group while the other was stopped. `control recover` ([21.7](bug-21.7.md)) takes the parity of its generation from the primary, so both groups got the same generation,

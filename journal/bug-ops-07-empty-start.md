@@ -3,7 +3,7 @@
 - Class: WRONG
 - State: fixed
 - Found by: an independent test of the operator's tools
-- Test: `TestEmptyVotersThatStartFirstServeNoEmptyStore`, `TestEmptyDataDirectoriesDoNotAttachUsedPackDisks` (internal/tools/simulation)
+- Test: `TestEmptyVotersThatStartFirstServeNoEmptyStore`, `TestEmptyDataDirectoriesDoNotAttachUsedPackDisks` (test/simulation)
 - Cost: a new deployment does not start while one of its initial nodes is down or has fragments on a pack disk
 
 Four or five voters lost their disks and started while every intact node was down. They took the deployment for new, and answered 404 for acknowledged objects. [ops-07](bug-ops-07.md) only kept the two histories apart.

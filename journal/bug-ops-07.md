@@ -3,7 +3,7 @@
 - Class: SECURITY
 - State: fixed
 - Found by: an independent test of the operator's tools
-- Test: `TestIntactNodesNeverJoinASecondHistory` (internal/tools/simulation)
+- Test: `TestIntactNodesNeverJoinASecondHistory` (test/simulation)
 - Cost: none
 
 Five voters on empty disks started first and began a new deployment. The intact nodes joined it, `status` reported no problem, and a new user read another's objects through a repeated bucket ID.

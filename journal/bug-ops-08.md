@@ -3,7 +3,7 @@
 - Class: WRONG
 - State: fixed
 - Found by: an independent test of the operator's tools
-- Test: `TestControlRecoveryNeedsAMajorityOfTheStandby` (internal/tools/simulation)
+- Test: `TestControlRecoveryNeedsAMajorityOfTheStandby` (test/simulation)
 - Cost: `control recover` needs a majority of the standby's nodes too
 
 `control recover` ran while the standby was stopped, and took epoch 2003. The standby was later forced without knowing that, and took epoch 1002. When the two met, earlier uploads undid later deletes.

@@ -3,7 +3,7 @@
 - Class: HANG
 - State: fixed
 - Found by: a benchmark on separate machines
-- Test: `TestUploadsBeyondTheRateOfPackingGetSlowDown` (internal/tools/simulation), `TestBackgroundWriteOutlastsStreamTimeoutOnlyWhileTheDiskProgresses` (internal/storage/pack/packstore)
+- Test: `TestUploadsBeyondTheRateOfPackingGetSlowDown` (test/simulation), `TestBackgroundWriteOutlastsStreamTimeoutOnlyWhileTheDiskProgresses` (internal/pack/packstore)
 - Cost: while packing is overdue and the log exceeds its disk's free space, a shard admits 80% of the rate of packing. A background fragment needs a round trip per 16 MiB. The effect on peak throughput was not measured
 
 In the test, all 480 uploads were accepted while 162 were packed. In the second run of [record-23](bug-record-23.md), where log and packs shared one capped disk, pack writes timed out and the log kept growing.

@@ -3,7 +3,7 @@
 - Class: HANG
 - State: fixed
 - Found by: an independent test of the fix for overload-log
-- Test: `TestLateBackgroundFragmentTimesOutAndThePackUsesANarrowerCode` (internal/storage/pack/packstore), `TestLatePackingRefusesNoUploadWhileTheLogHasAmpleSpace` (internal/tools/simulation)
+- Test: `TestLateBackgroundFragmentTimesOutAndThePackUsesANarrowerCode` (internal/pack/packstore), `TestLatePackingRefusesNoUploadWhileTheLogHasAmpleSpace` (test/simulation)
 - Cost: under sustained overload the log grows to the size of its disk's free space before uploads get `SlowDown`
 
 On 2 x 4 nodes under 1 MB/s of 16 KiB uploads, one pack disk wrote 100 kB/s. After 85 s, 1,090 of each 1,280 uploads got `SlowDown`.

@@ -3,7 +3,7 @@
 - Class: HANG
 - State: fixed
 - Found by: a benchmark on separate machines
-- Test: `TestUploadsBeyondTheRateOfTheDisksGetSlowDown` (internal/tools/simulation)
+- Test: `TestUploadsBeyondTheRateOfTheDisksGetSlowDown` (test/simulation)
 - Cost: that of [record-23](bug-record-23.md)
 
 The timeouts, the stalled replication and the uploads that piled up in memory have the cause and the fix of [record-23](bug-record-23.md), which has the measurements.

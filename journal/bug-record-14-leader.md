@@ -3,7 +3,7 @@
 - Class: HANG
 - State: fixed
 - Found by: an attempt to reproduce record-14
-- Test: `TestControlCommandsSucceedWhileTheLeaderHasNoSpace` (internal/tools/simulation)
+- Test: `TestControlCommandsSucceedWhileTheLeaderHasNoSpace` (test/simulation)
 - Cost: none
 
 With no space on the control leader's disk, every `user create` failed after 5 s with "the outcome is unknown", although the other voters had space.

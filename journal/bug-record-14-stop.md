@@ -3,7 +3,7 @@
 - Class: CRASH
 - State: fixed
 - Found by: an attempt to reproduce record-14
-- Test: `TestNodeWithoutSpaceForItsConfigurationKeepsRunning` (internal/tools/simulation)
+- Test: `TestNodeWithoutSpaceForItsConfigurationKeepsRunning` (test/simulation)
 - Cost: none. Such a node still counts as down after 20 s, and `status` reports only that it is unreachable
 
 The three nodes of `a` shared a tmpfs of 512 MiB, in which another program took all free space every second, including the released ballast. In 2 of 2 rounds all three exited with

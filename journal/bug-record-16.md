@@ -3,7 +3,7 @@
 - Class: PROMISE
 - State: open
 - Found by: a review of the project's records
-- Test: `TestForwardedReadOutlastsSlowShipping` (internal/tools/simulation)
+- Test: `TestForwardedReadOutlastsSlowShipping` (test/simulation)
 - Cost: none
 - Known issue: While the old primary forwards requests after a switchover, a read through it gets 503 if the object, or a key that its listing matches, needs over 5 s to ship. A retry on the new primary succeeds.
 

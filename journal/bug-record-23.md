@@ -3,7 +3,7 @@
 - Class: HANG
 - State: fixed
 - Found by: a benchmark on separate machines
-- Test: `TestUploadsBeyondTheRateOfTheDisksGetSlowDown` (internal/tools/simulation), `TestElectionSucceedsWhileSyncsOutlastItsTimeout` (internal/multiraft)
+- Test: `TestUploadsBeyondTheRateOfTheDisksGetSlowDown` (test/simulation), `TestElectionSucceedsWhileSyncsOutlastItsTimeout` (internal/multiraft)
 - Cost: after an idle half second, a shard starts with 512 KiB in flight and doubles that with each round trip. The effect on peak throughput was not measured
 
 It was reproduced on one machine with 2 x 3 nodes, `set-disk-rate 4MB`, `pack_age_seconds = 10` and 3,000 clients that upload 32 KiB and pause for 1 to 3 s after a refusal.

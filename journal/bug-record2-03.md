@@ -3,7 +3,7 @@
 - Class: SECURITY
 - State: fixed
 - Found by: an independent check of recorded client histories
-- Test: `TestRecreatedBucketUndoesNoDeleteUnderItsName` (internal/tools/simulation)
+- Test: `TestRecreatedBucketUndoesNoDeleteUnderItsName` (test/simulation)
 - Cost: the bucket stays `NAME-recovered-ID`, with public access blocked, even if the forced primary wrote nothing under `NAME`
 
 While `b` was down, `a` deleted `photos`, created it again and took public uploads. `b` was forced, and its users deleted, purged or revoked those keys. After the drain, both clusters served all of them anonymously under `photos`.

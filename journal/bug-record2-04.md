@@ -3,7 +3,7 @@
 - Class: HANG
 - State: fixed
 - Found by: a tester who checked random histories against a model
-- Test: `TestReplay` and `TestSearch/null-copies` (internal/tools/keysearch)
+- Test: `TestReplay` and `TestSearch/null-copies` (test/keysearch)
 - Cost: none
 
 A null version of 40 kB had not shipped. After two failovers and with versioning enabled, it was copied onto itself twice. Nothing of the key shipped again.

@@ -3,7 +3,7 @@
 - Class: SECURITY
 - State: fixed
 - Found by: a tester who checked random histories against a model
-- Test: `TestReplay` and `TestSearch/null-removals` (internal/tools/keysearch)
+- Test: `TestReplay` and `TestSearch/null-removals` (test/keysearch)
 - Cost: a self-copy beneath the peer's current version waits for the body of a new current version, as a plain key edit does
 
 A private null version had not shipped. The new primary deleted it by its ID, copied the key onto itself as public, and uploaded a large null version.

@@ -3,7 +3,7 @@
 - Class: PROMISE
 - State: open
 - Found by: an independent check of the clients' record
-- Test: `TestBucketChangeIsAcknowledgedWithinItsEpoch` (internal/tools/simulation)
+- Test: `TestBucketChangeIsAcknowledgedWithinItsEpoch` (test/simulation)
 - Cost: none
 - Known issue: While a node is down, the old primary can acknowledge a bucket change seconds after the next epoch has served, against P3. The change was committed in its epoch and is in force, and the response says `fenced`.
 

@@ -3,7 +3,7 @@
 - Class: PROMISE
 - State: fixed
 - Found by: an independent check of the clients' record
-- Test: `TestLateBucketChangeDoesNotClaimAnEndedLease` (internal/tools/simulation)
+- Test: `TestLateBucketChangeDoesNotClaimAnEndedLease` (test/simulation)
 - Cost: none
 
 The old primary answered bucket changes and DeleteObjects with `x-epochstore-role: primary` up to 3 s after the next epoch had served.

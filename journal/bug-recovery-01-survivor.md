@@ -3,7 +3,7 @@
 - Class: WRONG
 - State: fixed
 - Found by: an independent test of recovery
-- Test: `TestClusterForcedFromABackupGetsTheShippedObjectsAgain` (internal/tools/simulation)
+- Test: `TestClusterForcedFromABackupGetsTheShippedObjectsAgain` (test/simulation)
 - Cost: if a node of the forced cluster had restarted without the control group, the returning cluster offers every record again. Its epoch drains only after that, and the forced cluster collects no tombstone until then
 
 This is the `--survivor` variant of [recovery-01](bug-recovery-01.md). Objects that had reached the cluster after its backup answered 404 on it for good, and objects that were deleted since came back.

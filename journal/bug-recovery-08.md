@@ -3,7 +3,7 @@
 - Class: WRONG
 - State: fixed
 - Found by: an independent test of recovery
-- Test: `TestRestoreFromBackupReportsNoAppliedUploadAsSuperseded` (internal/tools/simulation)
+- Test: `TestRestoreFromBackupReportsNoAppliedUploadAsSuperseded` (test/simulation)
 - Cost: `drain-report` omits a shard that was restored from a replica older than the end of the drain
 
 The backup holds the dirty list from before the drain. Its entries were offered again and counted against the peer's present records, so 30 of 40 applied uploads showed as superseded, and the list named purged keys.

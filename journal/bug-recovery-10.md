@@ -3,7 +3,7 @@
 - Class: PROMISE
 - State: fixed
 - Found by: an independent test of recovery
-- Test: `TestLostBodiesDoNotStallThePackingOfOthers` (internal/tools/simulation)
+- Test: `TestLostBodiesDoNotStallThePackingOfOthers` (test/simulation)
 - Cost: while the link is cut, the packer leaves a corrupt body that follows a lost one to reads and the scrub
 
 With the link cut and 40 bodies damaged on every replica, other objects were not packed after 90 s. In every round the packer waited 4 s for the other cluster, once for each lost body.

@@ -3,7 +3,7 @@
 - Class: HANG
 - State: fixed
 - Found by: an independent test of recovery
-- Test: `TestDiskIsInServiceUnderOnePathOnly` (internal/storage/disk)
+- Test: `TestDiskIsInServiceUnderOnePathOnly` (internal/pack/disk)
 - Cost: none
 
 `disk add` accepted a symbolic link to a disk in service. The disk was then listed twice, and `disk retire` did not end under load.

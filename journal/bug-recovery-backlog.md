@@ -3,7 +3,7 @@
 - Class: PROMISE
 - State: fixed
 - Found by: a review of `control recover`
-- Test: `TestControlRecoveryKeepsTheBacklogThatBlocksAFailover` (internal/tools/simulation)
+- Test: `TestControlRecoveryKeepsTheBacklogThatBlocksAFailover` (test/simulation)
 - Cost: none
 
 The reported backlogs are beside the configuration, so the new control group started without them. If a shard of the primary did not report again, the lag counted as zero, and the standby was promoted whatever it lacked.

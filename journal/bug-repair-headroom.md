@@ -3,7 +3,7 @@
 - Class: PROMISE
 - State: fixed
 - Found by: a run of `TestDiskLifeCycle` after the fix for storage-01
-- Test: `TestHeadroomIsASmallerShareOfALargeDisk` (internal/storage/disk)
+- Test: `TestHeadroomIsASmallerShareOfALargeDisk` (internal/pack/disk)
 - Cost: on a disk over 100 GiB, a repair that runs out of space leaves less to uploads
 
 On a file system of 271 GB with 18 GB free above the reserve, 13 MB of degraded packs were never repaired after a disk failed, and `TestDiskLifeCycle` (test/storage) timed out.

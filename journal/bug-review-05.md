@@ -3,7 +3,7 @@
 - Class: WRONG
 - State: fixed
 - Found by: a review of the code
-- Test: `TestCreateBucketBesideDeleteBucketIsNeverNotFound` (internal/tools/simulation)
+- Test: `TestCreateBucketBesideDeleteBucketIsNeverNotFound` (test/simulation)
 - Cost: none
 
 8 of 408 CreateBucket requests got `NoSuchBucket`. A repeated creation reads the existing bucket to compare its ACL, and passed on the error if that had just been deleted.

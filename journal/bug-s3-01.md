@@ -3,7 +3,7 @@
 - Class: SECURITY
 - State: fixed
 - Found by: a review of the access fixes
-- Test: `TestConcurrentChangeDoesNotUndoARevocation`, `TestConcurrentChangesDoNotCombineGrantsWithDisabledACLs`, `TestSwitchoverDropsAbandonedBucketChange` (internal/tools/simulation), `TestDeletionDoesNotOutlastTheRevocationOfItsPermission` (internal/control)
+- Test: `TestConcurrentChangeDoesNotUndoARevocation`, `TestConcurrentChangesDoNotCombineGrantsWithDisabledACLs`, `TestSwitchoverDropsAbandonedBucketChange` (test/simulation), `TestDeletionDoesNotOutlastTheRevocationOfItsPermission` (internal/control)
 - Cost: none. The order is enforced from cluster version 3
 
 A change that was authorized just before the owner revoked that right committed after the revocation, and undid it: in 10 of 20 rounds at 0cf10cc, and in 19 of 20 once the fix of [late-policy](bug-late-policy.md) repeated outdated submissions.

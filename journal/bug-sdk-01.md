@@ -3,7 +3,7 @@
 - Class: PROMISE
 - State: fixed
 - Found by: an independent test of the SDKs
-- Test: `TestRefusalWithoutALeaseOutlastsTwoHealthChecks` (internal/tools/simulation), `TestRefusedWriteIsRepeatedIfItsBodyArrivedLate` (internal/deploy)
+- Test: `TestRefusalWithoutALeaseOutlastsTwoHealthChecks` (test/simulation), `TestRefusedWriteIsRepeatedIfItsBodyArrivedLate` (internal/deploy)
 - Cost: a node without a lease takes 0.5 s to refuse a request from HAProxy
 
 The old primary's nodes counted as up until two health checks had failed. They answered 503 at once, so a request used all its retries on them.

@@ -3,7 +3,7 @@
 - Class: PROMISE
 - State: fixed
 - Found by: a wider run of the key search
-- Test: `TestEditBoundToReplacedContentDoesNotAffectEditOfGrantee` (internal/object), `TestReplay` and `TestSearch/bound-grantees` (internal/tools/keysearch)
+- Test: `TestEditBoundToReplacedContentDoesNotAffectEditOfGrantee` (internal/object), `TestReplay` and `TestSearch/bound-grantees` (test/keysearch)
 - Cost: a grantee's edit during a drain stores one more ACL, which is empty unless a bound edit lies beneath it
 
 The owner edited an ACL with `If-Match`, an unshipped upload replaced that content, and a grantee edited the ACL. After the drain the object had no grants.

@@ -3,7 +3,7 @@
 - Class: WRONG
 - State: fixed
 - Found by: the simulation, in CI
-- Test: `TestSeededForcedFailoverPastUnknownEpochs` (internal/tools/simulation)
+- Test: `TestSeededForcedFailoverPastUnknownEpochs` (test/simulation)
 - Cost: none
 
 A self-copy that changed the headers and made the key private reached the standby as a key edit. While another offer of the unit waited, the standby applied the ACL as a revocation and deferred the headers, so a read returned a state that never existed.

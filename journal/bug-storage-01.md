@@ -3,7 +3,7 @@
 - Class: PROMISE
 - State: fixed
 - Found by: an independent test of storage
-- Test: `TestRepairLeavesATenthOfEachDiskToUploads` (internal/storage/pack/packstore)
+- Test: `TestRepairLeavesATenthOfEachDiskToUploads` (internal/pack/packstore)
 - Cost: the packs of a lost disk or node stay degraded if no eligible disk has more than its [headroom](bug-repair-headroom.md) free above the reserve
 
 With one of four nodes down past the repair delay, the other disks went from 50% to `full` without any upload, and uploads got 507 until the node returned.

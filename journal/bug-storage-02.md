@@ -3,7 +3,7 @@
 - Class: PROMISE
 - State: fixed
 - Found by: an independent test of storage
-- Test: `TestOldCopyOfADiskAcceptsFragments` (internal/storage/disk)
+- Test: `TestOldCopyOfADiskAcceptsFragments` (internal/pack/disk)
 - Cost: none
 
 A disk was replaced by an older copy of itself while its node ran. It was `healthy`, but every write failed, because the node remembered shard directories that the copy lacked.

@@ -3,7 +3,7 @@
 - Class: PROMISE
 - State: fixed
 - Found by: an independent test of storage
-- Test: `TestDiskFailsWhileAnyOperationIsBlocked` (internal/storage/disk)
+- Test: `TestDiskFailsWhileAnyOperationIsBlocked` (internal/pack/disk)
 - Cost: a lock and an allocation for each file operation; not measured
 
 A frozen ext4 file system stayed `healthy` while threads piled up on it. From 256 blocked writes on, a write that drew it failed although the node's other disk was idle.

@@ -3,7 +3,7 @@
 - Class: SECURITY
 - State: fixed
 - Found by: an independent test of storage
-- Test: `TestCompactErasesNamesThatNoDrainListed` (internal/tools/simulation)
+- Test: `TestCompactErasesNamesThatNoDrainListed` (test/simulation)
 - Cost: while a shard retains an epoch, each erasure (four per deadline) reads its drain logs and purge history; not measured
 
 After a failover, 19 of 20 deleted objects that had shipped before it still had their names in the index after `compact`.

@@ -3,7 +3,7 @@
 - Class: PROMISE
 - State: fixed
 - Found by: an independent test of storage
-- Test: `TestFragmentThatCannotBeOpenedIsDamagedAndCanBeDeleted` (internal/storage/disk)
+- Test: `TestFragmentThatCannotBeOpenedIsDamagedAndCanBeDeleted` (internal/pack/disk)
 - Cost: a disk with an unreadable shard directory is `failed`, and all its fragments are rebuilt
 
 With one inode cleared on ext4, `disk scrub` verified nothing, `status` reported full strength, and `disk retire` did not return.

@@ -3,7 +3,7 @@
 - Class: PROMISE
 - State: fixed
 - Found by: an independent test of storage and recovery
-- Test: `TestWipedNodeWaitsForItsLateMount` (internal/tools/simulation)
+- Test: `TestWipedNodeWaitsForItsLateMount` (test/simulation)
 - Cost: that of operator-06
 
 See [operator-06](bug-operator-06.md). On real processes the disk is `missing`, its mount point gets no fragment, and status reports `PackDiskLost`.

@@ -3,7 +3,7 @@
 - Class: WRONG
 - State: fixed
 - Found by: an independent test of the operator's tools
-- Test: `TestRestoreFromARestoredPeerKeepsCollectedDeletes` (internal/tools/simulation), `TestRestoreFromARebuiltPeerKeepsCollectedDeletes` (test/operation)
+- Test: `TestRestoreFromARestoredPeerKeepsCollectedDeletes` (test/simulation), `TestRestoreFromARebuiltPeerKeepsCollectedDeletes` (test/operation)
 - Cost: one log entry per leadership of a shard that was ever rebuilt or restored; a rebuild waits for that entry
 
 A replica missed 40 deletes. After a rebuild of the other cluster, a restore from that replica brought all 40 objects back on both clusters.

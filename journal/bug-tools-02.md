@@ -3,7 +3,7 @@
 - Class: HANG
 - State: fixed
 - Found by: an independent test of the operator's tools
-- Test: `TestNodeRemovalKeepsThreeFailureDomainsWithAPackDisk` (internal/tools/simulation)
+- Test: `TestNodeRemovalKeepsThreeFailureDomainsWithAPackDisk` (test/simulation)
 - Cost: none; the check applies from cluster version 3
 
 After one of four nodes had its only disk retired, the removal of another was accepted and never ended. Only `disk retire` counted the failure domains with an active disk.

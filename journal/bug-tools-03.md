@@ -3,7 +3,7 @@
 - Class: PROMISE
 - State: fixed
 - Found by: an independent test of the operator's tools
-- Test: `TestOldMountPointOfAMovedDiskIsNotFormatted` (internal/tools/simulation)
+- Test: `TestOldMountPointOfAMovedDiskIsNotFormatted` (test/simulation)
 - Cost: an empty marker file in the data directory for each pack directory
 
 `disk add` of a remounted disk replaced the control group's only record of its old directory, so the next start formatted the bare mount point.

@@ -3,7 +3,7 @@
 - Class: WRONG
 - State: fixed
 - Found by: the search of short histories
-- Test: `TestReplay` (internal/tools/keysearch)
+- Test: `TestReplay` (test/keysearch)
 - Cost: a read that finds a pending record also reads all key edits of its key; not measured
 
 A key was made private while the body of its large public version was still draining. After the removal of the version that the new primary showed,

@@ -3,7 +3,7 @@
 - Class: WRONG
 - State: fixed
 - Found by: the search of short histories, with the row limit set to 1
-- Test: `TestReplay` (internal/tools/keysearch)
+- Test: `TestReplay` (test/keysearch)
 - Cost: each further part of a unit looks up the current version
 
 A unit ended at its row limit, so the standby asked for lower versions. Meanwhile the primary uploaded a version and removed the previous one.

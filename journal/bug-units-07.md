@@ -3,7 +3,7 @@
 - Class: LOSS
 - State: fixed
 - Found by: the search of short histories
-- Test: `TestReplay` (internal/tools/keysearch)
+- Test: `TestReplay` (test/keysearch)
 - Cost: none
 
 After a failback, the owner granted access by a key edit, and the grantee edited the ACL of its target. On the standby the owner's edit waited for a later upload's body.

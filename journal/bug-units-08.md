@@ -3,7 +3,7 @@
 - Class: SECURITY
 - State: fixed
 - Found by: the search of short histories, with the row limit set to 1
-- Test: `TestReplay` (internal/tools/keysearch)
+- Test: `TestReplay` (test/keysearch)
 - Cost: none
 
 A key edit replaced a public ACL by another grant, and over 32 versions drained in above the version that it had found. A self-copy then restated the new grant.

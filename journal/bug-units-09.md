@@ -3,7 +3,7 @@
 - Class: SECURITY
 - State: fixed
 - Found by: the search of short histories, with higher bounds
-- Test: `TestReplay` (internal/tools/keysearch)
+- Test: `TestReplay` (test/keysearch)
 - Cost: none
 
 The old primary revoked a grantee, and that did not ship. On the new primary the owner copied the key onto itself with its grants restated,

@@ -3,7 +3,7 @@
 - Class: SECURITY
 - State: fixed
 - Found by: a review of the fix of units-09
-- Test: `TestReplay` (internal/tools/keysearch)
+- Test: `TestReplay` (test/keysearch)
 - Cost: 16 bytes for each record in memory; an inherited ACL stores one more version, and a grantee's edit of it also stores its grants
 
 A self-copy restates the ACL of its source. An offer in flight then gives the copy a grant, the grantee edits its ACL, and the revocation arrives afterwards.

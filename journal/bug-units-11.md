@@ -3,7 +3,7 @@
 - Class: SECURITY
 - State: fixed
 - Found by: the search of short histories, with higher bounds
-- Test: `TestReplay` (internal/tools/keysearch)
+- Test: `TestReplay` (test/keysearch)
 - Cost: none
 
 The old primary narrowed an ACL and then made it private, and neither change shipped. On the new primary a grantee edited the ACL, and the owner

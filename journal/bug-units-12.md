@@ -3,7 +3,7 @@
 - Class: WRONG
 - State: fixed
 - Found by: the search of short histories, with higher bounds
-- Test: `TestReplay` (internal/tools/keysearch)
+- Test: `TestReplay` (test/keysearch)
 - Cost: none
 
 The search reported a privacy violation when a grantee published a self-copy that had inherited its `FULL_CONTROL`. The product was right: the grant was in force, and the shortest such history has no failover.

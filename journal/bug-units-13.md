@@ -3,7 +3,7 @@
 - Class: WRONG
 - State: fixed
 - Found by: the search of short histories, with higher bounds
-- Test: `TestReplay` (internal/tools/keysearch)
+- Test: `TestReplay` (test/keysearch)
 - Cost: while a key has a pending record, a read of a self-copy also derives the key's earlier unsettled self-copies (not measured)
 
 A public key was copied onto itself twice during a drain. After another failover, a pull left a later version pending. Until that had merged,

@@ -44,6 +44,6 @@ func (w *worker) admitBatch(ctx context.Context, r *round, current pass) (schedu
 // yieldsToDrain reports whether r is a primary's catch-up of its current epoch, beside a drain that has not stalled.
 func (w *worker) yieldsToDrain(r *round) bool {
 	age, configuration := time.Since(r.startedAt), w.options.GetConfiguration()
-	return w.mayPull(configuration) && w.Shard.GetOldestDirtyEpoch() == configuration.Epoch && !w.options.IsShippingUrgent() &&
+	return w.mayPull(configuration) && w.Shard.GetOldestDirty().Version.Epoch == configuration.Epoch && !w.options.IsShippingUrgent() &&
 		age < maxYieldDuration && (age < drainStartTimeout || w.options.Scheduler.IsDraining())
 }

@@ -57,7 +57,7 @@ func (h *harness) uploadWithVersioning(name string, size int, versioning shard.V
 	var blob object.BlobID
 	binary.BigEndian.PutUint64(blob[:], h.requestCount.Add(1))
 	body, record := bytes.Repeat(blob[:8], size/8), &object.Record{Content: object.Content{Size: int64(size)}}
-	if size <= object.ChunkSize {
+	if size <= object.ChunkSize && !h.uploadsBlobs {
 		record.Content.InlineCRC = object.ComputeCRC(body)
 		return h.applyWrite(name, shard.Write{Operation: shard.OperationPut, Versioning: versioning, Record: record}, body)
 	}

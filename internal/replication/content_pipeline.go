@@ -14,9 +14,6 @@ import (
 )
 
 const (
-	// These limits apply to each shard and priority. The bytes let the receiver fill one pack while it writes another.
-	maxShipmentsInFlight    = 512
-	maxContentBytesInFlight = 2 * packSize
 	// deferredPageLength is the number of entries that are listed at a time.
 	deferredPageLength = 64
 	// maxRetryingEntries is the number of failed entries that a node can set
@@ -35,8 +32,9 @@ const (
 func (w *worker) runContentPipeline(ctx context.Context, priority shard.Priority) {
 	var shipments sync.WaitGroup
 	defer shipments.Wait()
-	slots := make(chan struct{}, maxShipmentsInFlight)
+	slots, adaptSlots := newShipmentSlots()
 	for next := uint64(0); ; {
+		adaptSlots(w.progress.getRoundTrip())
 		entries, err := w.Shard.ListDeferred(priority, next, deferredPageLength)
 		if err != nil {
 			w.Logger.Error("cannot list deferred objects", "error", err)

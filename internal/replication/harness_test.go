@@ -49,6 +49,7 @@ type harness struct {
 	nodes         []*testNode
 	clients       map[topology.Site]*shardrpc.Router
 	requestCount  atomic.Uint64
+	uploadsBlobs  bool                   // Even a small body is a blob, as that of a multipart upload is.
 	writeVersion  release.ClusterVersion // The default of shard.Write.ClusterVersion.
 
 	// These apply to the requests that cluster a sends to b.

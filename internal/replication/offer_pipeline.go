@@ -21,6 +21,7 @@ const (
 
 // offerBatch holds what one pass selects from a run of consecutive dirty entries, on its way to the peer.
 type offerBatch struct {
+	isSteady  bool // Of its round.
 	pass      pass
 	skipped   []*shard.DirtyEntry // In passFinal, the entries that an earlier pass has taken.
 	end       uint64              // The position after the last entry.
@@ -125,7 +126,7 @@ func (w *worker) sendBatch(ctx context.Context, batch *offerBatch, loadSlots <-c
 	if <-loadSlots; err != nil {
 		return err
 	}
-	if batch.outcomes, err = w.sendOffers(ctx, request{transfer: transfer, readEpoch: batch.readEpoch}, &batch.merge, batch.bodies); err == nil {
+	if batch.outcomes, err = w.sendOffers(ctx, request{batch: batch, transfer: transfer, readEpoch: batch.readEpoch}, &batch.merge, batch.bodies); err == nil {
 		batch.bodies = nil // The batch may wait for the answers to earlier ones.
 		close(batch.answered)
 	}

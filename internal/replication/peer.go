@@ -28,6 +28,7 @@ const (
 
 // request is a message to the leader of the same shard in the other cluster.
 type request struct {
+	batch     *offerBatch // Nil unless the offer pipeline sends the request.
 	method    transport.Method
 	payload   [][]byte
 	shipped   object.Version
@@ -41,9 +42,8 @@ type request struct {
 // callPeer sends r in the class of ctx, and returns the reply.
 func (w *worker) callPeer(ctx context.Context, r request) (reply []byte, err error) {
 	sent := w.identity
-	sent.Shipped, sent.Class, sent.UsesPacks = r.shipped, scheduler.GetClass(ctx), w.Shard.GetBacklogBytes() >= minPackedBacklogBytes
+	sent.Shipped, sent.Class, sent.UsesPacks = r.shipped, scheduler.GetClass(ctx), w.shouldPeerPack(&r)
 	sent.ReadEpoch, sent.HasPlaceholder = r.readEpoch, r.hasPlaceholder
-	sent.UsesPacks = sent.UsesPacks && !r.hasPlaceholder // A pack would give the zeros a valid checksum.
 	lane, sentAt := cmp.Or(r.lane, transport.LaneReplication), time.Now()
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()

@@ -86,6 +86,12 @@ func (m *progressMeter) recordPeerReply(roundTrip time.Duration) {
 	m.peerReplyAt, m.roundTrip = now, min(cmp.Or(m.roundTrip, roundTrip), roundTrip)
 }
 
+func (m *progressMeter) getRoundTrip() time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.roundTrip
+}
+
 // beginTransfer records that the peer holds all of size bytes except the missing chunks.
 // deferred is nil for a repair, which is not part of the backlog.
 func (m *progressMeter) beginTransfer(deferred *shard.DeferredEntry, size int64, missing []missingChunk) {

@@ -53,7 +53,7 @@ type header struct {
 	// Shipped is the sender's shipped version, or zero if the request does not report it.
 	Shipped object.Version
 	Class   scheduler.Class // In which the receiver serves the request.
-	// UsesPacks says that the sender's backlog holds enough bodies for the receiver to collect them in packs.
+	// UsesPacks asks the receiver to collect the request's bodies in a pack. See shouldPeerPack.
 	UsesPacks bool
 	// ReadEpoch is an epoch that the sender had logged before it read the offered records, or zero.
 	ReadEpoch object.Epoch

@@ -23,10 +23,12 @@ func TestOnlyBodiesOfABacklogBypassTheLog(t *testing.T) {
 		}
 
 		h.cutLink()
+		time.Sleep(2 * heartbeatTimeout)
 		prefixes := []string{"1", "2", "3", "4"}
 		for _, prefix := range prefixes {
 			uploadRound(prefix)
 		}
+		time.Sleep(maxSteadyRoundAge)
 		h.network.Heal()
 		h.requireConvergence()
 		if logBytes := receiver.log.GetStatistics().WrittenBytes - steadyLogBytes; logBytes > photoSize {
@@ -50,10 +52,15 @@ func TestDeletesMergeWhileBodiesCannotBeStored(t *testing.T) {
 				h.requireConvergence()
 				setFailing(h, true)
 				h.cutLink()
+				time.Sleep(2 * heartbeatTimeout)
 				bodyCount := len(h.uploadObjects("video", 2, videoSize)) + len(h.uploadObjects("photo", 2, photoSize))
 				deletion := h.deleteObject("shipped0")
-				bodyCount += len(h.uploadObjects("thumbnail", 10, thumbnailSize))
+				// Once deferred, a small body goes through the log, which needs only space.
+				if thumbnails := h.uploadObjects("thumbnail", 10, thumbnailSize); h.beforePackWrite.Load() == nil {
+					bodyCount += len(thumbnails)
+				}
 				revocation := h.revokeGrants("shipped1")
+				time.Sleep(maxSteadyRoundAge)
 				h.network.Heal()
 				h.requireShippedWithin(2*time.Second, "shipped0", deletion)
 				h.requireShippedWithin(2*time.Second, "shipped1", revocation)

@@ -21,6 +21,8 @@ const (
 	urgentRoundInterval = 20 * time.Millisecond
 	// maxSteadyRoundLength is the number of entries above which a round follows an outage.
 	maxSteadyRoundLength = 2048
+	// maxSteadyRoundAge exceeds two rounds that wait for a pack each, so such rounds do not perpetuate themselves.
+	maxSteadyRoundAge = 4 * maxPackAge
 	// An interrupted round joins the next if that is minRoundRatio times as long, so that a backlog does not wait for its end.
 	minRoundRatio = 8
 	// copyBatchLength is the number of records that one round adds for a rebuilt peer.
@@ -41,6 +43,7 @@ const (
 type round struct {
 	from, to  uint64
 	startedAt time.Time
+	isSteady  bool // The round is short, and has only recent changes of the shard's own epoch.
 	window    *batchWindow
 	tasks     *errgroup.Group
 	loadSlots chan struct{}
@@ -93,6 +96,8 @@ func (w *worker) runRound(ctx context.Context, window *batchWindow) (isCopying b
 	}
 
 	r := &round{from: head, to: claimed, startedAt: time.Now(), window: window, loadSlots: make(chan struct{}, maxBatchesLoading), batches: make(chan *offerBatch, maxUnacknowledgedBatches)}
+	age := time.Duration(w.options.Server.ReadClock().Time-w.Shard.GetOldestDirty().Time) * time.Millisecond
+	r.isSteady = claimed-head <= maxSteadyRoundLength && age < maxSteadyRoundAge && w.Shard.HoldsEpoch()
 	r.tasks, ctx = errgroup.WithContext(ctx)
 	r.tasks.Go(func() error { return w.acknowledgeBatches(ctx, r) })
 	r.tasks.Go(func() error {
@@ -145,7 +150,7 @@ func (w *worker) sendPass(ctx context.Context, r *round, current pass, from uint
 			defer reader.Close()
 			reader.Filter = r.makeFilter(current, func(entry *shard.DirtyEntry) { batch.skipped = append(batch.skipped, entry) })
 		}
-		batch = &offerBatch{pass: current, readEpoch: readEpoch, answered: make(chan struct{})}
+		batch = &offerBatch{pass: current, isSteady: r.isSteady, readEpoch: readEpoch, answered: make(chan struct{})}
 		isPacked, maxBodySize := w.selectOfferRoute()
 		objects, err := reader.Read(batchLength, maxBodySize)
 		if err != nil {

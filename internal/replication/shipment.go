@@ -336,10 +336,11 @@ func (s *shipment) getReplacedRecord(shipped *object.Record) (*object.Record, er
 // shipChunks stages the chunks of record that the peer lacks. It stops early if
 // the peer no longer needs them.
 func (w *worker) shipChunks(ctx context.Context, s *shipment, record *object.Record) error {
-	if err := w.chunkedTransfers[s.priority].Acquire(ctx, 1); err != nil {
+	weight := min(record.Content.Size, maxChunkedWeight)
+	if err := w.chunkedTransfers[s.priority].Acquire(ctx, weight); err != nil {
 		return err
 	}
-	defer w.chunkedTransfers[s.priority].Release(1)
+	defer w.chunkedTransfers[s.priority].Release(weight)
 	unlock, err := w.blobLocks.lockBlobs(ctx, record.Content.Parts)
 	if err != nil {
 		return err

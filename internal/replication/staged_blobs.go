@@ -9,12 +9,8 @@ import (
 	"github.com/epochstore/epochstore/internal/shard"
 )
 
-const (
-	// maxChunkedTransfers is the number of objects of one priority whose chunks ship in turn. That many fill maxContentBytesInFlight.
-	maxChunkedTransfers = maxContentBytesInFlight / object.ChunkSize
-	// stagedBlobRenewalInterval is well below the shortest timeout after which the peer drops a staged blob.
-	stagedBlobRenewalInterval = shard.BlobRenewalInterval
-)
+// stagedBlobRenewalInterval is well below the shortest timeout after which the peer drops a staged blob.
+const stagedBlobRenewalInterval = shard.BlobRenewalInterval
 
 // stagedBlobSet holds the anchors of the content whose chunks are shipping. The zero value is empty.
 type stagedBlobSet struct {

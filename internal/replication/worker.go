@@ -61,7 +61,7 @@ func (s *Service) newWorker(leader *maintenance.Leader) *worker {
 		Leader:           leader,
 		identity:         identity,
 		contentBytes:     [...]*semaphore.Weighted{semaphore.NewWeighted(maxContentBytesInFlight), semaphore.NewWeighted(maxContentBytesInFlight)},
-		chunkedTransfers: [...]*semaphore.Weighted{semaphore.NewWeighted(maxChunkedTransfers), semaphore.NewWeighted(maxChunkedTransfers)},
+		chunkedTransfers: [...]*semaphore.Weighted{semaphore.NewWeighted(chunkedTransferBytes), semaphore.NewWeighted(chunkedTransferBytes)},
 		blobLocks:        blobLocks{held: map[object.BlobID]chan struct{}{}},
 		packs:            packCollector{writer: leader.NewPackWriter(s.options.Packs, identity.SenderIncarnation), isUrgent: s.options.IsShippingUrgent, goroutines: &s.goroutines, lock: make(chan struct{}, 1)},
 		roundWake:        make(chan struct{}, 1),

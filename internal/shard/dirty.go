@@ -130,10 +130,8 @@ func (s *Shard) GetDirtyRange() (head, claimed, tail uint64) {
 	return state.Dirty.Head, state.Claimed, state.Dirty.Tail
 }
 
-// GetOldestDirtyEpoch returns the epoch of the entry at the head of the dirty list, which must not be empty.
-func (s *Shard) GetOldestDirtyEpoch() object.Epoch {
-	return s.published.Load().OldestDirty.Version.Epoch
-}
+// GetOldestDirty returns the oldest change of the entry at the head of the dirty list, which must not be empty.
+func (s *Shard) GetOldestDirty() ChangeStamp { return s.published.Load().OldestDirty }
 
 // GetCorrectedEnd returns the position below which the peer has answered every correction without an attached body.
 func (s *Shard) GetCorrectedEnd() uint64 { return s.published.Load().getCorrectedEnd() }

@@ -93,7 +93,8 @@ func (tx *transaction) updateEarlyPage(page uint64, entries []EarlyEntry, update
 	if err != nil {
 		return err
 	}
-	results := append(stored.encoded, make([]byte, earlyPageLength-len(stored.encoded))...)
+	results := make([]byte, earlyPageLength)
+	copy(results, stored.encoded)
 	for _, early := range entries {
 		encoded := &results[early.Position%earlyPageLength]
 		if early.Position < state.Dirty.Head || early.Position >= state.Claimed || *encoded != 0 {

@@ -30,9 +30,9 @@ func (m *Merge) makeRowKeys() [][]byte {
 	for index := range m.Offers {
 		size += objectKeyHeaderSize + len(m.Offers[index].Key.Name)
 	}
-	rowKeys, free := make([][]byte, len(m.Offers)), make([]byte, size)
+	rowKeys, free := make([][]byte, 0, len(m.Offers)), make([]byte, size)
 	for index := range m.Offers {
-		rowKeys[index] = appendObjectKey(free[:0], prefixRecord, m.Offers[index].Key)
+		rowKeys = append(rowKeys, appendObjectKey(free[:0], prefixRecord, m.Offers[index].Key))
 		free = free[len(rowKeys[index]):]
 	}
 	var previous object.Key

@@ -114,6 +114,7 @@ func (tx *transaction) replaceRecord(row *recordRow, record *object.Record, body
 		tx.emptyRanges.recordCreation(row.key)
 	}
 	tx.recordUncovering(row, record)
+	tx.emptyNamespaces.Load().recordWrite(row.key)
 	// record may share memory with the command, so row, which the next load overwrites, must not get it.
 	tx.buffers.replacement = storedRecord{Record: *record, DirtyPosition: row.DirtyPosition, IsRetained: row.IsRetained, Replaced: replaced}
 	tx.setRow(row.rowKey, &tx.buffers.replacement, row.body)

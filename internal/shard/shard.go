@@ -44,13 +44,14 @@ type Shard struct {
 	stateBeforeCeiling atomic.Pointer[state]
 	// deferredFloors holds, per priority, a position below which no deferred
 	// entry exists, so that a search skips the rows already deleted.
-	deferredFloors [PriorityCount]atomic.Uint64
-	emptyRanges    emptyRanges
-	feeds          feedSet
-	hiddenRanges   emptyRanges // See version_hidden.go.
-	recorders      changeRecorders
-	watches        contentWatches
-	backlogSummary atomic.Pointer[object.BacklogSummary] // Not replicated.
+	deferredFloors  [PriorityCount]atomic.Uint64
+	emptyRanges     emptyRanges
+	feeds           feedSet
+	hiddenRanges    emptyRanges // See version_hidden.go.
+	recorders       changeRecorders
+	emptyNamespaces atomic.Pointer[emptyNamespaces]
+	watches         contentWatches
+	backlogSummary  atomic.Pointer[object.BacklogSummary] // Not replicated.
 	// evictionPausedAt is the time of the last PauseEviction. It is not replicated.
 	evictionPausedAt atomic.Pointer[time.Time]
 
@@ -85,6 +86,7 @@ func (s *Shard) Load(table *rowstore.Table) error {
 		return err
 	}
 	s.emptyRanges.discardAll()
+	s.emptyNamespaces.Store(new(emptyNamespaces))
 	s.hiddenRanges.discardAll()
 	s.recorders.stopRecorders(func(*ChangeRecorder) bool { return true })
 	s.backlogSummary.Store(nil)

@@ -304,7 +304,7 @@ func (s *Shard) NeedsUnit(key object.Key) (bool, error) {
 		return key.IsInUnit(), nil
 	}
 	for _, namespace := range [...]object.Namespace{object.NamespaceVersions, object.NamespaceKeyEdits} {
-		if found, err := s.getView().mayHaveRecords(key.MakeUnitPrefix(namespace).Bucket); found || err != nil {
+		if found, err := s.mayHaveRecords(key.MakeUnitPrefix(namespace).Bucket); found || err != nil {
 			return found, err
 		}
 	}

@@ -114,8 +114,8 @@ func (z *Row) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Rows)))
 	for za0001 := range z.Rows {
 		o, err = z.Rows[za0001].MarshalMsg(o)
@@ -130,6 +130,7 @@ func (z *reply) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendBytes(o, z.Bodies[za0002])
 	}
 	o = msgp.AppendInt64(o, z.RowCount)
+	o = msgp.AppendBytes(o, z.Compressed)
 	return
 }
 
@@ -200,6 +201,14 @@ func (z *reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Compressed, bts, err = msgp.ReadBytesBytes(bts, z.Compressed)
+		if err != nil {
+			err = msgp.WrapError(err, "Compressed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -222,20 +231,21 @@ func (z *reply) Msgsize() (s int) {
 	for za0002 := range z.Bodies {
 		s += msgp.BytesPrefixSize + len(z.Bodies[za0002])
 	}
-	s += msgp.Int64Size
+	s += msgp.Int64Size + msgp.BytesPrefixSize + len(z.Compressed)
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendBytes(o, z.StartKey)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.BodyKeys)))
 	for za0001 := range z.BodyKeys {
 		o = msgp.AppendBytes(o, z.BodyKeys[za0001])
 	}
+	o = msgp.AppendBool(o, z.AcceptsCompression)
 	return
 }
 
@@ -277,6 +287,14 @@ func (z *request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.AcceptsCompression, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AcceptsCompression")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -295,5 +313,6 @@ func (z *request) Msgsize() (s int) {
 	for za0001 := range z.BodyKeys {
 		s += msgp.BytesPrefixSize + len(z.BodyKeys[za0001])
 	}
+	s += msgp.BoolSize
 	return
 }

@@ -33,6 +33,8 @@ func (r *Row) Encode() []byte { return codec.Encode(r) }
 type request struct {
 	StartKey []byte
 	BodyKeys [][]byte
+	// AcceptsCompression permits reply.Compressed. An earlier release neither sets nor reads it.
+	AcceptsCompression bool
 }
 
 type reply struct {
@@ -41,4 +43,6 @@ type reply struct {
 	Bodies  [][]byte // Empty for a body that is lost.
 	// RowCount is an estimate for the whole table, in a reply with a page. An earlier release leaves it zero.
 	RowCount int64
+	// Compressed, unless empty, replaces the other fields by the S2 block of a reply with them.
+	Compressed []byte
 }

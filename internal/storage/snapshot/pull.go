@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/klauspost/compress/s2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/epochstore/epochstore/internal/base/codec"
@@ -68,13 +69,18 @@ func (call Caller) sendRequest(ctx context.Context, input *request) (output repl
 	if err == nil {
 		_, err = output.UnmarshalMsg(encodedReply)
 	}
+	if err == nil && len(output.Compressed) > 0 {
+		if encodedReply, err = s2.Decode(nil, output.Compressed); err == nil {
+			_, err = output.UnmarshalMsg(encodedReply)
+		}
+	}
 	return output, err
 }
 
 func fetchPages(ctx context.Context, call Caller, pages chan<- page) (err error) {
 	for startKey := []byte{}; startKey != nil; {
 		next := page{startKey: startKey}
-		if next.reply, err = call.sendRequest(ctx, &request{StartKey: startKey}); err != nil {
+		if next.reply, err = call.sendRequest(ctx, &request{StartKey: startKey, AcceptsCompression: true}); err != nil {
 			return err
 		}
 		if next.HasMore {

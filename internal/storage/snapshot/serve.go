@@ -3,6 +3,8 @@ package snapshot
 import (
 	"fmt"
 
+	"github.com/klauspost/compress/s2"
+
 	"github.com/epochstore/epochstore/internal/base/codec"
 )
 
@@ -44,5 +46,9 @@ func Serve(source Source, encodedRequest []byte) (encodedReply []byte, err error
 			return !output.HasMore
 		})
 	}
-	return codec.Encode(&output), err
+	encodedReply = codec.Encode(&output)
+	if input.AcceptsCompression { // It halves a page, and the network limits the rebuild of a node.
+		encodedReply = codec.Encode(&reply{Compressed: s2.Encode(nil, encodedReply)})
+	}
+	return encodedReply, err
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"runtime"
 	"slices"
 	"sync/atomic"
 
@@ -81,6 +82,32 @@ func (f *keyFilter) addHash(hash uint64) bool {
 	atomic.OrUint64(word, mask)
 	f.keyCount.Add(1)
 	return true
+}
+
+// filterAdder adds hashes to a large filter in groups, whose cache misses overlap.
+type filterAdder struct {
+	filter *keyFilter
+	hashes []uint64
+}
+
+func (a *filterAdder) addHash(hash uint64) {
+	if a.hashes = append(a.hashes, hash); len(a.hashes) == prefetchLength {
+		a.flushHashes()
+	}
+}
+
+// flushHashes makes the filter have every hash so far.
+func (a *filterAdder) flushHashes() {
+	var sum uint64
+	for _, hash := range a.hashes {
+		word, _ := a.filter.locateBits(hash)
+		sum += atomic.LoadUint64(word)
+	}
+	runtime.KeepAlive(byte(sum))
+	for _, hash := range a.hashes {
+		a.filter.addHash(hash)
+	}
+	a.hashes = a.hashes[:0]
 }
 
 // EstimateKeyCount returns about the number of flushed keys. It overstates them if many were deleted since the filter was built.
@@ -180,15 +207,16 @@ func (t *Tree) rebuildFilterIfDue() error {
 	if next == nil {
 		return nil
 	}
-	scannedCount := 0
+	scannedCount, adder := 0, filterAdder{filter: next}
 	err := scanRange(s.database, t.generation.makeKey(kindRow, nil), t.generation.makeKey(kindRow+1, nil), func(key, _ []byte) bool {
-		next.addHash(s.hashKey(key[keyPrefixSize:]))
+		adder.addHash(s.hashKey(key[keyPrefixSize:]))
 		if scannedCount++; scannedCount%filterScanStepLength == 0 {
 			s.pauseCompaction()
 			return s.lifetime.Err() == nil
 		}
 		return true
 	})
+	adder.flushHashes()
 	s.flushLock <- struct{}{}
 	defer func() { <-s.flushLock }()
 	t.nextFilter = nil

@@ -24,7 +24,7 @@ func isLoadFile(name string) bool { return strings.HasPrefix(name, loadFilePrefi
 // A crash keeps any prefix of the loaded rows.
 type Loader struct {
 	tree   *Tree
-	filter *keyFilter // The tree's nextFilter.
+	adder  filterAdder // For the tree's nextFilter.
 	path   string
 	writer *sstable.Writer // Nil between two sstables.
 	key    []byte
@@ -33,9 +33,9 @@ type Loader struct {
 // NewLoader returns a loader for t, which must never have been written or read. It sizes the key filter for expectedKeyCount.
 func (t *Tree) NewLoader(ctx context.Context, expectedKeyCount int64) (*Loader, error) {
 	s := t.store
-	l := &Loader{tree: t, filter: newKeyFilter(expectedKeyCount), path: s.options.FS.PathJoin(s.options.Directory, fmt.Sprint(loadFilePrefix, t.generation))}
+	l := &Loader{tree: t, adder: filterAdder{filter: newKeyFilter(expectedKeyCount)}, path: s.options.FS.PathJoin(s.options.Directory, fmt.Sprint(loadFilePrefix, t.generation))}
 	s.flushLock <- struct{}{}
-	t.nextFilter = l.filter
+	t.nextFilter = l.adder.filter
 	t.filter.Store(newSaturatedKeyFilter(expectedKeyCount))
 	<-s.flushLock
 	err := s.FlushUrgently() // It precedes any row that the stored filter would lack.
@@ -68,7 +68,7 @@ func (l *Loader) AddRow(key, value []byte) (err error) {
 			return err
 		}
 	}
-	l.filter.addHash(s.hashKey(key))
+	l.adder.addHash(s.hashKey(key))
 	l.key = l.tree.generation.appendKey(l.key[:0], kindRow, key)
 	return l.writer.Set(l.key, value)
 }
@@ -105,9 +105,10 @@ func (l *Loader) Close() error {
 	if l.writer != nil {
 		_ = l.writer.Close() // The file is not used.
 	}
+	l.adder.flushHashes()
 	s.flushLock <- struct{}{}
 	l.tree.nextFilter = nil
-	l.tree.filter.Store(l.filter)
+	l.tree.filter.Store(l.adder.filter)
 	<-s.flushLock
 	return s.options.FS.RemoveAll(l.path)
 }

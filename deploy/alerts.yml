@@ -371,6 +371,14 @@ groups:
           summary: 'Nodes at site {{ $labels.affected_site }} may hold deleted data past the erasure deadline'
           action: 'Run "epochstore compact", which erases it or names the obstacle.'
 
+      - alert: EpochstoreNotificationsDelayed
+        expr: max by (affected_site, affected_node) (epochstore_problem{kind="NotificationsDelayed"})
+        for: 300s
+        labels: {severity: warning}
+        annotations:
+          summary: 'Notifications are not being delivered'
+          action: 'Repair the target, or give it another address with "epochstore notification-target add". Its events are kept for up to seven days.'
+
       - alert: EpochstoreBucketRevived
         expr: max by (affected_site, affected_node) (epochstore_problem{kind="BucketRevived"})
         for: 0s

@@ -31,7 +31,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newStatusCommand(), newUsageCommand(), newInspectCommand(), newVerifyCommand(), newDrainReportCommand(), newDrainCommand(), newRestoreCommand())
 
 	// Change feeds.
-	root.AddCommand(newChangesCommand(), newInventoryCommand())
+	root.AddCommand(newChangesCommand(), newInventoryCommand(), newNotificationTargetCommand())
 
 	// Measurement and testing.
 	root.AddCommand(newBenchCommand(), newChaosCommand())

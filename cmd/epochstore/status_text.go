@@ -17,7 +17,20 @@ import (
 const listedEpochCount = 5
 
 func formatStatus(status *admin.Status) string {
-	return strings.Join([]string{formatOverview(status), formatClusters(status), formatBacklogs(status), formatEpochs(status), formatDiagnosis(status.Diagnosis)}, "\n")
+	return strings.Join([]string{formatOverview(status), formatClusters(status), formatBacklogs(status), formatEpochs(status) + formatNotifications(status), formatDiagnosis(status.Diagnosis)}, "\n")
+}
+
+// formatNotifications returns a table after an empty line, or nothing.
+func formatNotifications(status *admin.Status) string {
+	if len(status.Notifications) == 0 {
+		return ""
+	}
+	var text strings.Builder
+	text.WriteString("\nNOTIFICATIONS OF\tTARGET\tEVENTS BEHIND\tTIME BEHIND\tFAILED ATTEMPTS\n")
+	for _, delivery := range status.Notifications {
+		fmt.Fprintf(&text, "%s\t%s\t%d\t%s\t%d\n", delivery.Bucket, delivery.Target, delivery.LagEvents, admin.FormatSeconds(delivery.LagSeconds), delivery.FailureCount)
+	}
+	return text.String()
 }
 
 func formatOverview(status *admin.Status) string {

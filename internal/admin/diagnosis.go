@@ -38,6 +38,7 @@ func diagnoseStatus(status *Status) Diagnosis {
 		d.checkReachability(topology.Witness)
 		d.checkReplication()
 	}
+	d.checkNotifications()
 	d.checkReleases()
 	d.checkForcedConflicts()
 	if len(status.RevivedBuckets) > 0 {

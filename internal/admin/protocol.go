@@ -11,6 +11,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
+	"github.com/epochstore/epochstore/internal/feed/notify"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/operator"
@@ -132,8 +133,9 @@ type ShardReport struct {
 	Status            shard.Status
 	Packs             ShardPacks
 	Progress          replication.Progress
-	HasLocalUploads   bool    `json:",omitempty"` // Uploads of release 1.0.0, which are in no backlog.
-	BacklogAgeSeconds float64 // On the leader's clock, because the clusters' clocks may differ.
+	HasLocalUploads   bool            `json:",omitempty"` // Uploads of release 1.0.0, which are in no backlog.
+	Notifications     []notify.Status `json:",omitempty"`
+	BacklogAgeSeconds float64         // On the leader's clock, because the clusters' clocks may differ.
 }
 
 // shardRequest is the input of every method that a shard's leader serves.

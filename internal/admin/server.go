@@ -7,6 +7,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
+	"github.com/epochstore/epochstore/internal/feed/notify"
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/maintenance/erasure"
 	"github.com/epochstore/epochstore/internal/multiraft"
@@ -59,12 +60,13 @@ type ServerOptions struct {
 	GetErasureStatus       func() erasure.Status
 
 	// The remaining fields are nil on a witness.
-	GetS3Statistics func() s3.Statistics
-	RestoreObject   func(context.Context, gateway.Restoration) (gateway.WriteResult, error)
-	IsSpaceLow      func() bool
-	Replication     Replication
-	Disks           *disk.Set
-	Fragments       *fragments.Service
+	GetS3Statistics   func() s3.Statistics
+	RestoreObject     func(context.Context, gateway.Restoration) (gateway.WriteResult, error)
+	ListNotifications func(topology.ShardID) []notify.Status
+	IsSpaceLow        func() bool
+	Replication       Replication
+	Disks             *disk.Set
+	Fragments         *fragments.Service
 }
 
 // Server answers the requests of Clients. Its handlers read the row store and
@@ -197,6 +199,7 @@ func (s *Server) ListLedShards(ctx context.Context) ([]ShardReport, error) {
 		reports = append(reports, ShardReport{
 			ID: led.id, Status: status, Packs: packs, HasLocalUploads: len(localUploads) > 0,
 			Progress:          s.options.Replication.MeasureProgress(led.id, status.Counters),
+			Notifications:     s.options.ListNotifications(led.id),
 			BacklogAgeSeconds: status.GetBacklogAge(s.options.Now()).Seconds(),
 		})
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/control/placement"
+	"github.com/epochstore/epochstore/internal/feed/notify"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -49,6 +50,8 @@ type Status struct {
 	RevivedBuckets []string                         `json:"revived_buckets,omitempty"`
 	Clusters       map[topology.Site]*ClusterStatus `json:"clusters"`
 	Nodes          []NodeStatus                     `json:"nodes"`
+	// Notifications has an element for each bucket and target, summed over the primary's reachable shards.
+	Notifications []notify.Status `json:"notifications,omitempty"`
 
 	histories []historyGroup
 }
@@ -196,6 +199,7 @@ func buildStatus(recent []*snapshot) *Status {
 			status.Clusters[cluster].markBlocked()
 		}
 	}
+	status.addNotifications(taken)
 	status.Diagnosis = diagnoseStatus(status)
 	return status
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/bucket/lifecycle"
+	"github.com/epochstore/epochstore/internal/bucket/notification"
 	"github.com/epochstore/epochstore/internal/bucket/policy"
 	"github.com/epochstore/epochstore/internal/object"
 )
@@ -21,14 +22,15 @@ type Bucket struct {
 	Versioning         VersioningStatus `json:"versioning,omitempty"`
 	VersioningRevision uint64           `json:"versioning_revision,omitempty"` // The CatalogRevision that set Versioning.
 
-	Policy            *policy.Policy    `json:"policy,omitempty"`
-	PublicAccessBlock PublicAccessBlock `json:"public_access_block,omitzero"`
-	Ownership         ObjectOwnership   `json:"ownership,omitempty"`
-	Lifecycle         lifecycle.Rules   `json:"lifecycle,omitempty"`
-	LifecycleRevision uint64            `json:"lifecycle_revision,omitempty"` // The CatalogRevision that set Lifecycle.
-	Durability        Durability        `json:"durability,omitempty"`         // Read it with GetDurability.
-	FeedID            uint64            `json:"feed_id,omitempty"`            // The CatalogRevision that enabled the change feed; zero without one.
-	IsStrict          bool              `json:"is_strict,omitempty"`          // See ConsistencyStrict.
+	Policy            *policy.Policy     `json:"policy,omitempty"`
+	PublicAccessBlock PublicAccessBlock  `json:"public_access_block,omitzero"`
+	Ownership         ObjectOwnership    `json:"ownership,omitempty"`
+	Lifecycle         lifecycle.Rules    `json:"lifecycle,omitempty"`
+	LifecycleRevision uint64             `json:"lifecycle_revision,omitempty"` // The CatalogRevision that set Lifecycle.
+	Durability        Durability         `json:"durability,omitempty"`         // Read it with GetDurability.
+	Notifications     notification.Rules `json:"notifications,omitempty"`
+	FeedID            uint64             `json:"feed_id,omitempty"`   // The CatalogRevision that enabled the change feed; zero without one.
+	IsStrict          bool               `json:"is_strict,omitempty"` // See ConsistencyStrict.
 
 	Tags []object.Pair `json:"tags,omitempty"`
 	// HasVaryingTransitionSize is set together with Lifecycle, and only reported back.

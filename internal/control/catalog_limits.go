@@ -42,7 +42,7 @@ func (c *Configuration) checkSettingsSize(bucket *Bucket) error {
 func (b *Bucket) getSettingsSize() (size int) {
 	const grantOverhead, ruleOverhead, stringOverhead = 24, 128, 16
 	const parsedPolicyFactor = 2
-	size = parsedPolicyFactor * len(b.Policy.GetDocument())
+	size = parsedPolicyFactor*len(b.Policy.GetDocument()) + b.Notifications.GetSize()
 	for _, rule := range b.Lifecycle {
 		size += ruleOverhead + len(rule.ID) + len(rule.Filter.Prefix)
 		for _, tag := range rule.Filter.Tags {

@@ -112,6 +112,8 @@ type Configuration struct {
 	// SecretsKeyID names the key that encrypts secrets. It is empty while a deployment of release 1.0.0 has none.
 	SecretsKeyID string `json:"secrets_key_id,omitempty"`
 
+	NotificationTargets map[string]*NotificationTarget `json:"notification_targets,omitempty"` // By name.
+
 	Settings Settings `json:"settings"`
 }
 

@@ -24,6 +24,9 @@ type SetBucketFeed struct {
 func (SetBucketFeed) GetClusterVersion() release.ClusterVersion { return release.VersionSettledKeys }
 
 func (s SetBucketFeed) apply(c *Configuration, _ time.Time) error {
+	if bucket, err := c.FindBucket(s.Bucket); err == nil && !s.IsEnabled && len(bucket.Notifications) > 0 {
+		return newInvalidError("bucket %q has notification rules, which need its feed", bucket.Name)
+	}
 	return c.updateBucket(s.Bucket, func(bucket *Bucket) { bucket.setFeed(s.IsEnabled, c.getSettingRevision()) })
 }
 

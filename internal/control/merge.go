@@ -56,6 +56,7 @@ func (m MergeConfiguration) apply(c *Configuration, now time.Time) error {
 		c.mergeCluster(replaced, site)
 	}
 	c.mergeWitness(replaced)
+	c.mergeNotificationTargets(replaced)
 	c.recordForcedConflicts(replaced, now)
 	if m.IsCatalogMerged {
 		c.MergedRevisions = c.MergedRevisions.addRevisions(replaced.getHistory()...)

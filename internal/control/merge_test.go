@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/bucket/lifecycle"
+	"github.com/epochstore/epochstore/internal/bucket/notification"
 	"github.com/epochstore/epochstore/internal/bucket/policy"
 	"github.com/epochstore/epochstore/internal/control/placement"
 	"github.com/epochstore/epochstore/internal/multiraft"
@@ -29,7 +30,7 @@ type fieldClasses struct {
 var mergeClasses = map[reflect.Type]fieldClasses{
 	reflect.TypeFor[MachineState](): {combined: []string{"Configuration", "Watermarks"}, reset: []string{"seedAttemptID", "backlogs"}},
 	reflect.TypeFor[Configuration](): {
-		merged:   []string{"ClusterVersion", "HasServed", "Nodes", "Leaving", "Retired", "Disks", "ChangeRevisions", "Settings"},
+		merged:   []string{"ClusterVersion", "HasServed", "Nodes", "Leaving", "Retired", "Disks", "ChangeRevisions", "Settings", "NotificationTargets"},
 		combined: []string{"Catalog", "Clusters", "Epochs", "ForcedConflicts", "RevivedBuckets", "MergedRevisions", "MergedCatalogRevisions", "RevocationRevision"},
 		kept: []string{"FormatVersion", "Revision", "TermStarts", "TopologyRevision", "CatalogRevision", "Epoch", "Pending", "Forwarding", "SkipsEpochs",
 			"DrainedThrough", "BacklogSummaries", "ShardCount", "Forks", "RecoveredBuckets", "RecentDeletions", "SecretsKeyID", "HistoryID", "HistoryStartedAt", "ChangedAt"},
@@ -44,7 +45,7 @@ var mergeClasses = map[reflect.Type]fieldClasses{
 	reflect.TypeFor[Settings]():    {merged: []string{"AutomaticFailover", "RepairDelay", "MinDrainRate", "MaxFailoverLag", "Retention", "ErasureDeadline", "DefaultConsistency", "StaleCacheLifetime"}},
 	reflect.TypeFor[EpochRecord](): {combined: []string{"WrittenOffShards"}, kept: []string{"Epoch", "Reason", "State", "ActivatedAt", "DrainedAt", "AbandonedAt", "LatestDate"}},
 	reflect.TypeFor[Bucket](): {
-		merged: []string{"Grants", "CORS", "Versioning", "VersioningRevision", "Policy", "PublicAccessBlock", "Ownership", "Lifecycle", "LifecycleRevision", "IsStrict", "FeedID", "Durability", "Tags", "HasVaryingTransitionSize", "Revisions"},
+		merged: []string{"Grants", "CORS", "Versioning", "VersioningRevision", "Policy", "PublicAccessBlock", "Ownership", "Lifecycle", "LifecycleRevision", "IsStrict", "FeedID", "Notifications", "Durability", "Tags", "HasVaryingTransitionSize", "Revisions"},
 		kept:   []string{"ID", "Name", "PredecessorDate", "CreationEpoch", "Owner", "CreatedAt"},
 		reset:  []string{"Deleting", "DeletionRevision"},
 	},
@@ -78,6 +79,8 @@ func (s *testState) changeEveryMergedField() {
 	deleted := s.createBucket("deleted").GetReference()
 	s.applyCommands(RaiseClusterVersion{Revision: s.Revision, Version: release.VersionSettledKeys}, RecordServing{},
 		ChangeSettings{new(false), new(time.Hour), new(5000), new(time.Hour), new(time.Hour), new(time.Hour), new(ConsistencyStrict), new(time.Hour)},
+		SetNotificationTarget{Name: "hook", Target: &NotificationTarget{WebhookURL: "http://localhost/events"}},
+		SetBucketNotifications{Bucket: photos, Rules: notification.Rules{{Target: "hook"}}},
 		SetBucketDurability{Bucket: photos, Durability: DurabilityBothClusters},
 		SetBucketConsistency{Bucket: photos, Consistency: ConsistencyStrict}, SetBucketFeed{Bucket: photos, IsEnabled: true},
 		SetBucketGrants{Bucket: photos, Grants: []object.Grant{{Grantee: "ann"}}}, SetBucketCORS{Bucket: photos, Rules: []CORSRule{{ID: "rule"}}},
@@ -250,5 +253,19 @@ func TestMergeOfTwoRemovalsKeepsThreeFailureDomainsWithPackDisks(t *testing.T) {
 				t.Errorf("isEvacuated=%t: the nodes %v are leaving, expected %v", isEvacuated, s.Leaving, expected)
 			}
 		}
+	}
+}
+
+func TestMergeKeepsTheNotificationsOfBothGroups(t *testing.T) {
+	replaced, target := newTestState(t), &NotificationTarget{WebhookURL: "http://localhost/events"}
+	photos := replaced.createBucket("photos").GetReference()
+	replaced.applyCommands(SetNotificationTarget{Name: "removed", Target: target})
+	s := replaced.forkGroup(b)
+	replaced.applyCommands(SetNotificationTarget{Name: "removed"}, SetNotificationTarget{Name: "lost", Target: target},
+		SetBucketNotifications{Bucket: photos, Rules: notification.Rules{{Target: "lost"}}})
+	s.applyCommands(SetNotificationTarget{Name: "new", Target: target}, SetBucketFeed{Bucket: photos})
+	s.recoverChanges(replaced.Configuration)
+	if targets, bucket := s.NotificationTargets, s.GetBucket("photos"); len(targets) != 2 || targets["removed"] != nil || len(bucket.Notifications) != 1 || bucket.FeedID == 0 {
+		t.Errorf("the merge left the targets %v and the bucket %+v, expected lost and new, and a rule with its feed", targets, bucket)
 	}
 }

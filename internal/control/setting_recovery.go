@@ -13,6 +13,7 @@ type SettingRevisions struct {
 	Feed              uint64 `json:"feed,omitempty"`
 	Tags              uint64 `json:"tags,omitempty"`
 	Durability        uint64 `json:"durability,omitempty"`
+	Notifications     uint64 `json:"notifications,omitempty"`
 	// Creation is set by ConfirmBucketCreation.
 	Creation uint64 `json:"creation,omitempty"`
 }
@@ -47,6 +48,10 @@ func (b *Bucket) mergeSettings(lost *Bucket) bool {
 	mergeSetting(&b.Ownership, &b.Revisions.Ownership, lost.Ownership, lost.Revisions.Ownership)
 	mergeSetting(&b.IsStrict, &b.Revisions.Consistency, lost.IsStrict, lost.Revisions.Consistency)
 	mergeSetting(&b.FeedID, &b.Revisions.Feed, lost.FeedID, lost.Revisions.Feed)
+	mergeSetting(&b.Notifications, &b.Revisions.Notifications, lost.Notifications, lost.Revisions.Notifications)
+	if len(b.Notifications) > 0 && b.FeedID == 0 { // A group that did not know the rules has disabled the feed.
+		b.FeedID = b.Revisions.Feed
+	}
 	mergeSetting(&b.Durability, &b.Revisions.Durability, lost.Durability, lost.Revisions.Durability)
 	mergeSetting(&b.Tags, &b.Revisions.Tags, lost.Tags, lost.Revisions.Tags)
 	mergeSetting(&b.HasVaryingTransitionSize, new(b.LifecycleRevision), lost.HasVaryingTransitionSize, lost.LifecycleRevision)
@@ -59,7 +64,7 @@ func (b *Bucket) mergeSettings(lost *Bucket) bool {
 // listSettingRevisions returns the revision of the last change to each setting, which is zero if there was none.
 func (b *Bucket) listSettingRevisions() []uint64 {
 	r := &b.Revisions
-	return []uint64{r.Grants, r.CORS, r.Policy, r.PublicAccessBlock, r.Ownership, r.Consistency, r.Feed, r.Durability, r.Creation, b.LifecycleRevision, r.Tags, b.VersioningRevision}
+	return []uint64{r.Grants, r.CORS, r.Policy, r.PublicAccessBlock, r.Ownership, r.Consistency, r.Feed, r.Notifications, r.Durability, r.Creation, b.LifecycleRevision, r.Tags, b.VersioningRevision}
 }
 
 func mergeSetting[T any](value *T, revision *uint64, other T, otherRevision uint64) {

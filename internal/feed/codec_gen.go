@@ -4,6 +4,7 @@ package feed
 
 import (
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/topology"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -15,8 +16,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Batch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Changes)))
 	for za0001 := range z.Changes {
 		o, err = z.Changes[za0001].MarshalMsg(o)
@@ -25,6 +26,7 @@ func (z *Batch) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, z.Start)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Next.Index)
@@ -72,6 +74,14 @@ func (z *Batch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Changes", za0001)
 				return
 			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Start, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Start")
+			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -168,7 +178,7 @@ func (z *Batch) Msgsize() (s int) {
 	for za0001 := range z.Changes {
 		s += z.Changes[za0001].Msgsize()
 	}
-	s += 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
+	s += msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0002 := range z.Next.Seen {
 		s += z.Next.Seen[za0002].Msgsize()
 	}
@@ -257,6 +267,154 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Change) Msgsize() (s int) {
 	s = 1 + z.Entry.Msgsize() + msgp.Int64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Delivery) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o = msgp.AppendString(o, z.Target)
+	o = msgp.AppendUint64(o, z.Revision)
+	o = msgp.AppendUint32(o, uint32(z.Epoch))
+	o = msgp.AppendUint8(o, uint8(z.Cluster))
+	o = msgp.AppendUint64(o, z.Incarnations)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Position.Index)
+	o = msgp.AppendArrayHeader(o, uint32(2))
+	for za0001 := range z.Position.Seen {
+		o, err = z.Position.Seen[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Position", "Seen", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Delivery) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Target, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Target")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Revision, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Revision")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Epoch")
+				return
+			}
+			z.Epoch = object.Epoch(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint8
+			zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Cluster")
+				return
+			}
+			z.Cluster = topology.Site(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Incarnations, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Incarnations")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Position")
+			return
+		}
+		for zb0004 > 0 {
+			z.Position.Index, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Position", "Index")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Position", "Seen")
+				return
+			}
+			if zb0005 != uint32(2) {
+				err = msgp.ArrayError{Wanted: uint32(2), Got: zb0005}
+				return
+			}
+			for za0001 := range z.Position.Seen {
+				bts, err = z.Position.Seen[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Position", "Seen", za0001)
+					return
+				}
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			for ; zb0004 > 0; zb0004-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Delivery) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Target) + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint8Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Position.Seen {
+		s += z.Position.Seen[za0001].Msgsize()
+	}
 	return
 }
 
@@ -1343,8 +1501,8 @@ func (z Start) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendUint64(o, uint64(z.Bucket))
 	o = msgp.AppendUint64(o, z.ID)
 	o = msgp.AppendBool(o, z.IsStopped)
@@ -1363,6 +1521,14 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.PurgeEnd)
 	o = msgp.AppendUint64(o, z.ErasedEnd)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Deliveries)))
+	for za0002 := range z.Deliveries {
+		o, err = z.Deliveries[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Deliveries", za0002)
+			return
+		}
+	}
 	return
 }
 
@@ -1479,6 +1645,31 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Deliveries")
+			return
+		}
+		if zb0004 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Deliveries) >= int(zb0004) {
+			z.Deliveries = (z.Deliveries)[:zb0004]
+		} else {
+			z.Deliveries = make([]Delivery, zb0004)
+		}
+		for za0002 := range z.Deliveries {
+			bts, err = z.Deliveries[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Deliveries", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1497,7 +1688,10 @@ func (z *State) Msgsize() (s int) {
 	for za0001 := range z.Floor {
 		s += z.Floor[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0002 := range z.Deliveries {
+		s += z.Deliveries[za0002].Msgsize()
+	}
 	return
 }
 

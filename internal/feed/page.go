@@ -40,6 +40,7 @@ type State struct {
 	Floor Vector
 	// PurgeEnd is the position after the last purge. Those below ErasedEnd have been erased from earlier entries.
 	PurgeEnd, ErasedEnd uint64
+	Deliveries          []Delivery // It is replaced, never modified.
 }
 
 // GetFirstPosition returns the position of the oldest entry that a consumer can read.

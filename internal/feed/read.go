@@ -67,6 +67,7 @@ type Change struct {
 // Batch is the result of a Query.
 type Batch struct {
 	Changes  []Change
+	Start    uint64 // The index at which the read began.
 	Next     Position
 	Gap      Gap
 	LagCount uint64 // The number of entries from Next on.
@@ -78,6 +79,7 @@ func (l *Log) ReadBatch(query *Query) (batch Batch, err error) {
 	if batch.Next.Index, batch.Gap, err = l.findStart(query); err != nil {
 		return batch, err
 	}
+	batch.Start = batch.Next.Index
 	next, byteCount, skippedCount := &batch.Next, 0, 0
 	hasRoom := func() bool {
 		return len(batch.Changes) < query.MaxCount && byteCount < query.MaxBytes && skippedCount < maxSkippedEntries

@@ -19,6 +19,7 @@ func (n *Node) serveAdmin() error {
 	if n.s3 != nil {
 		options.RestoreObject, options.IsSpaceLow = n.gateway.RestoreObject, n.isSpaceLow
 		options.Replication, options.GetS3Statistics = n.replication.Load(), n.s3.GetStatistics
+		options.ListNotifications = n.notifications.ListStatuses
 		admin.ServeFeeds(n.transport, n.gateway)
 		admin.ServePurges(n.transport, n.gateway, n.control)
 	}
@@ -43,20 +44,21 @@ func (n *Node) serveAdmin() error {
 		TLS:      n.peerTLS.NewHTTPSConfig(),
 		Logger:   n.options.Logger,
 		Metrics: metrics.NewHandler(metrics.Sources{
-			Admin:       server,
-			Control:     n.control,
-			Host:        n.host,
-			Log:         n.log,
-			Store:       n.store,
-			Transport:   n.transport,
-			Packs:       n.packs,
-			Maintenance: n.maintenance.Load(),
-			Packing:     n.packing,
-			Fragments:   n.fragments,
-			Disks:       n.disks,
-			Gateway:     n.gateway,
-			Replication: n.replication.Load(),
-			S3:          n.s3,
+			Admin:         server,
+			Control:       n.control,
+			Host:          n.host,
+			Log:           n.log,
+			Store:         n.store,
+			Transport:     n.transport,
+			Packs:         n.packs,
+			Maintenance:   n.maintenance.Load(),
+			Packing:       n.packing,
+			Fragments:     n.fragments,
+			Disks:         n.disks,
+			Notifications: n.notifications,
+			Gateway:       n.gateway,
+			Replication:   n.replication.Load(),
+			S3:            n.s3,
 
 			GetStatus:              client.GetStatus,
 			GetCertificateExpiries: n.getCertificateExpiries,

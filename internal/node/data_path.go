@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/feed/feedrpc"
+	"github.com/epochstore/epochstore/internal/feed/notify"
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/maintenance"
 	"github.com/epochstore/epochstore/internal/pack/packing"
@@ -59,18 +61,7 @@ func (n *Node) startDataPath() error {
 	}))
 	n.stopLater(n.maintenance.Load().Close)
 
-	n.feeds = feedrpc.Start(feedrpc.Options{
-		Host:                  n.host,
-		Server:                server,
-		Scheduler:             n.scheduler,
-		Control:               n.control,
-		Cluster:               n.options.ID.GetSite(),
-		GetConfiguration:      n.control.GetConfiguration,
-		GetPeerShippedVersion: service.GetPeerShippedVersion,
-		GetDiskSize:           func() uint64 { return n.log.GetSpace().TotalBytes },
-		Logger:                n.options.Logger,
-	})
-	n.stopLater(n.feeds.Close)
+	n.startFeeds(router, server)
 
 	n.gateway = gateway.New(gateway.Options{
 		Packs:   n.packs,
@@ -82,6 +73,32 @@ func (n *Node) startDataPath() error {
 		Stages:  n.host.GetStages(),
 	})
 	return nil
+}
+
+func (n *Node) startFeeds(router *shardrpc.Router, server *shardrpc.Server) {
+	n.stopLater(feedrpc.Start(feedrpc.Options{
+		Host:                  n.host,
+		Server:                server,
+		Scheduler:             n.scheduler,
+		Control:               n.control,
+		Cluster:               n.options.ID.GetSite(),
+		GetConfiguration:      n.control.GetConfiguration,
+		GetPeerShippedVersion: n.replication.Load().GetPeerShippedVersion,
+		GetDiskSize:           func() uint64 { return n.log.GetSpace().TotalBytes },
+		Logger:                n.options.Logger,
+	}).Close)
+	n.notifications = notify.Start(notify.Options{
+		Cluster:          n.options.ID.GetSite(),
+		Region:           n.options.Config.S3.Region,
+		Host:             n.host,
+		Router:           router,
+		GetConfiguration: n.control.GetConfiguration,
+		IsPrimary:        func() bool { return n.control.GetRole().Role == controlrpc.RolePrimary },
+		SecretsKey:       n.options.SecretsKey,
+		Now:              n.options.Now,
+		Logger:           n.options.Logger,
+	})
+	n.stopLater(n.notifications.Close)
 }
 
 func (n *Node) startHealing(router *shardrpc.Router) {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/config"
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
-	"github.com/epochstore/epochstore/internal/feed/feedrpc"
+	"github.com/epochstore/epochstore/internal/feed/notify"
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/maintenance"
 	"github.com/epochstore/epochstore/internal/maintenance/erasure"
@@ -47,15 +47,15 @@ type Node struct {
 	erasure    *erasure.Service
 
 	// These are nil on the witness. The Raft loop reads the atomic ones, and starts before they are set.
-	replication atomic.Pointer[replication.Service]
-	maintenance atomic.Pointer[maintenance.Service]
-	disks       *disk.Set
-	packs       *packstore.Store
-	fragments   *fragments.Service
-	packing     *packing.Service
-	feeds       *feedrpc.Service
-	gateway     *gateway.Gateway
-	s3          *s3.Server
+	replication   atomic.Pointer[replication.Service]
+	maintenance   atomic.Pointer[maintenance.Service]
+	disks         *disk.Set
+	packs         *packstore.Store
+	fragments     *fragments.Service
+	packing       *packing.Service
+	notifications *notify.Service
+	gateway       *gateway.Gateway
+	s3            *s3.Server
 
 	addedPackDirectories sync.Map // Its keys are the directories for which "disk add" is running.
 

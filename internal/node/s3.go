@@ -21,6 +21,7 @@ func (n *Node) serveS3() error {
 		return fmt.Errorf("s3_address of node %s: %w", n.options.ID, err)
 	}
 	options := s3.Options{
+		SendTestEvent:  n.notifications.SendTestEvent,
 		Gateway:        n.gateway,
 		Control:        n.control,
 		Node:           n.options.ID,

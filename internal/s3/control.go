@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/bucket/lifecycle"
+	"github.com/epochstore/epochstore/internal/bucket/notification"
 	"github.com/epochstore/epochstore/internal/bucket/policy"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
@@ -30,6 +31,7 @@ type Control interface {
 	SetBucketCORS(ctx context.Context, bucket *control.Bucket, rules []control.CORSRule) error
 	SetBucketGrants(ctx context.Context, bucket *control.Bucket, grants []object.Grant) error
 	SetBucketLifecycle(ctx context.Context, bucket *control.Bucket, rules lifecycle.Rules, hasVaryingTransitionSize bool) (*control.Configuration, error)
+	SetBucketNotifications(ctx context.Context, bucket *control.Bucket, rules notification.Rules) error
 	SetBucketPolicy(ctx context.Context, bucket *control.Bucket, replacement *policy.Policy) error
 	SetBucketTags(ctx context.Context, bucket *control.Bucket, tags []object.Pair) error
 	SetBucketVersioning(ctx context.Context, bucket *control.Bucket, status control.VersioningStatus) (*control.Configuration, error)

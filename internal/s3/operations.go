@@ -92,6 +92,8 @@ var operations = []operation{
 	{"GetBucketOwnershipControls", "GET", onBucket, "ownershipControls", needsAction, policy.GetBucketOwnershipControls, addBucketRefresh(getOwnershipControls), nil},
 	{"PutBucketOwnershipControls", "PUT", onBucket, "ownershipControls", needsAction, policy.PutBucketOwnershipControls, putOwnershipControls, nil},
 	{"DeleteBucketOwnershipControls", "DELETE", onBucket, "ownershipControls", needsAction, policy.PutBucketOwnershipControls, deleteOwnershipControls, nil},
+	{"GetBucketNotificationConfiguration", "GET", onBucket, "notification", needsAction, policy.GetBucketNotification, addBucketRefresh(getBucketNotification), nil},
+	{"PutBucketNotificationConfiguration", "PUT", onBucket, "notification", needsAction, policy.PutBucketNotification, putBucketNotification, nil},
 	{"GetBucketLifecycleConfiguration", "GET", onBucket, "lifecycle", needsAction, policy.GetLifecycleConfiguration, addBucketRefresh(getBucketLifecycle), nil},
 	{"PutBucketLifecycleConfiguration", "PUT", onBucket, "lifecycle", needsAction, policy.PutLifecycleConfiguration, putBucketLifecycle, nil},
 	{"DeleteBucketLifecycle", "DELETE", onBucket, "lifecycle", needsAction, policy.PutLifecycleConfiguration, deleteBucketLifecycle, nil},
@@ -200,7 +202,7 @@ func isSupportedHeader(name, value string) bool {
 		"copy-source", "copy-source-range", "copy-source-if-match", "copy-source-if-none-match",
 		"copy-source-if-modified-since", "copy-source-if-unmodified-since",
 		"sdk-checksum-algorithm", "checksum-algorithm", "checksum-mode", "checksum-type", "mp-object-size",
-		"object-attributes", "max-parts", "part-number-marker":
+		"skip-destination-validation", "object-attributes", "max-parts", "part-number-marker":
 		return true
 	case "user-agent", "api-version", "cf-id", "te", "request-payer", "optional-object-attributes", "bypass-governance-retention":
 		return true // These describe the client, or permit something without requiring it.

@@ -41,6 +41,9 @@ const (
 
 // Options configures a Server.
 type Options struct {
+	// SendTestEvent returns nil once a notification target has acknowledged a test event.
+	SendTestEvent func(ctx context.Context, target, bucket string) error
+
 	Gateway *gateway.Gateway
 	Control Control
 	Node    topology.NodeID

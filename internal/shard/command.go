@@ -80,6 +80,7 @@ const (
 	kindAdvanceFeeds      commandKind = 67
 	kindTrimFeed          commandKind = 68
 	kindEraseFeedEntries  commandKind = 69
+	kindRecordDelivery    commandKind = 70
 )
 
 func (*Write) getKind() commandKind                 { return kindWrite }
@@ -88,6 +89,7 @@ func (*SetFeed) getKind() commandKind               { return kindSetFeed }
 func (*AdvanceFeeds) getKind() commandKind          { return kindAdvanceFeeds }
 func (*TrimFeed) getKind() commandKind              { return kindTrimFeed }
 func (*EraseFeedEntries) getKind() commandKind      { return kindEraseFeedEntries }
+func (*RecordDelivery) getKind() commandKind        { return kindRecordDelivery }
 func (*FenceBucket) getKind() commandKind           { return kindFenceBucket }
 func (*AdvanceEpoch) getKind() commandKind          { return kindAdvanceEpoch }
 func (*Merge) getKind() commandKind                 { return kindMerge }
@@ -135,6 +137,7 @@ var commandConstructors = [...]func() Command{
 	kindAdvanceFeeds:          func() Command { return new(AdvanceFeeds) },
 	kindTrimFeed:              func() Command { return new(TrimFeed) },
 	kindEraseFeedEntries:      func() Command { return new(EraseFeedEntries) },
+	kindRecordDelivery:        func() Command { return new(RecordDelivery) },
 	kindFenceBucket:           func() Command { return new(FenceBucket) },
 	kindAdvanceEpoch:          func() Command { return new(AdvanceEpoch) },
 	kindMerge:                 func() Command { return new(Merge) },

@@ -40,7 +40,7 @@ type feedSet struct {
 	mutex     sync.Mutex
 	published map[object.BucketID]feed.State
 	tailSeen  feed.Vector
-	signal    chan struct{} // Nil, or closed at the next change of published.
+	signals   map[object.BucketID]chan struct{} // Each is closed at the next change of its feed.
 }
 
 type openFeed struct {
@@ -227,10 +227,10 @@ func (s *Shard) publishFeeds() {
 		} else {
 			feeds.published[changed.Bucket] = changed.State
 		}
-	}
-	if len(feeds.changed) > 0 && feeds.signal != nil {
-		close(feeds.signal)
-		feeds.signal = nil
+		if signal := feeds.signals[changed.Bucket]; signal != nil {
+			close(signal)
+			delete(feeds.signals, changed.Bucket)
+		}
 	}
 	feeds.changed, feeds.tailSeen = feeds.changed[:0], s.getSeenVector(s.state.Version)
 }
@@ -246,14 +246,17 @@ func (s *Shard) ListFeeds() []feed.State {
 	return states
 }
 
-// WatchFeeds returns a channel that is closed at the next change of any feed.
-func (s *Shard) WatchFeeds() <-chan struct{} {
+// WatchFeed returns a channel that is closed at the next change of the feed of bucket.
+func (s *Shard) WatchFeed(bucket object.BucketID) <-chan struct{} {
 	s.feeds.mutex.Lock()
 	defer s.feeds.mutex.Unlock()
-	if s.feeds.signal == nil {
-		s.feeds.signal = make(chan struct{})
+	if s.feeds.signals == nil {
+		s.feeds.signals = map[object.BucketID]chan struct{}{}
 	}
-	return s.feeds.signal
+	if s.feeds.signals[bucket] == nil {
+		s.feeds.signals[bucket] = make(chan struct{})
+	}
+	return s.feeds.signals[bucket]
 }
 
 // OpenFeed returns the feed of bucket. Its ID is zero if the shard has none.

@@ -12,15 +12,16 @@ import (
 	"github.com/epochstore/epochstore/internal/release"
 )
 
-//msgp:vartuple SetFeed AdvanceFeeds TrimFeed EraseFeedEntries
+//msgp:vartuple SetFeed AdvanceFeeds TrimFeed EraseFeedEntries RecordDelivery
 
 // SetFeed starts or stops the feed of a bucket. It has no effect if the shard has a feed with a higher ID, and no result.
 type SetFeed struct {
 	Bucket    object.BucketID
 	ID        uint64
 	IsStopped bool
-	// DrainedThrough is that of the proposer's configuration.
+	// DrainedThrough and Revision are those of the proposer's configuration.
 	DrainedThrough object.Epoch
+	Revision       uint64
 }
 
 // AdvanceFeeds records a shipped version that the peer has reported. It has no result.
@@ -41,6 +42,16 @@ type EraseFeedEntries struct {
 	Positions []uint64
 	ErasedEnd uint64 // See feed.State. Only the last command of a scan sets it.
 }
+
+// RecordDelivery stores the progress of a notification target in the feed with the given ID. It has no result.
+type RecordDelivery struct {
+	Bucket   object.BucketID
+	ID       uint64
+	Delivery feed.Delivery
+}
+
+// GetClusterVersion implements release.VersionedCommand.
+func (*RecordDelivery) GetClusterVersion() release.ClusterVersion { return release.VersionSettledKeys }
 
 // GetClusterVersion implements release.VersionedCommand.
 func (*SetFeed) GetClusterVersion() release.ClusterVersion { return release.VersionSettledKeys }
@@ -65,9 +76,10 @@ func (c *SetFeed) apply(tx *transaction) (any, error) {
 		target = &openFeed{State: feed.State{Bucket: c.Bucket}}
 		tx.feeds.open[c.Bucket] = target
 	}
+	tx.state.observeEpochAndRevision(0, c.Revision)
 	tx.raisePeerShipped(c.DrainedThrough.GetEndVersion())
 	if c.ID > target.ID {
-		target.ID, target.IsStopped, target.Start, target.Floor = c.ID, false, target.Tail, tx.getHighestVector()
+		target.ID, target.IsStopped, target.Start, target.Floor, target.Deliveries = c.ID, false, target.Tail, tx.getHighestVector(), nil
 	}
 	target.IsStopped = target.IsStopped || c.IsStopped
 	tx.finishFeedCommand(target)
@@ -86,6 +98,14 @@ func (tx *transaction) raisePeerShipped(version object.Version) {
 
 func (c *AdvanceFeeds) apply(tx *transaction) (any, error) {
 	tx.raisePeerShipped(c.PeerShipped)
+	return nil, nil
+}
+
+func (c *RecordDelivery) apply(tx *transaction) (any, error) {
+	if target := tx.feeds.open[c.Bucket]; target != nil && target.ID == c.ID {
+		target.RecordDelivery(c.Delivery)
+		tx.finishFeedCommand(target)
+	}
 	return nil, nil
 }
 

@@ -5,12 +5,16 @@ package monitoring
 import (
 	"fmt"
 	"math"
+	"net/http"
+	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/chromedp/chromedp"
 	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/notification"
 
 	"github.com/epochstore/epochstore/internal/admin"
 	"github.com/epochstore/epochstore/internal/admin/problem"
@@ -217,4 +221,28 @@ func TestTabThatIsOpenedAfterADrainShowsItsStaleAnswers(t *testing.T) {
 	tab := f.openConsole(witness0)
 	tab.waitForText(fmt.Sprintf("possibly stale %d in all of these, 404 %[1]d in all", missCount), "epoch 2", "1 drained", "1 ms 10 ms 100 ms")
 	tab.checkLayout("history")
+}
+
+func TestDeadNotificationTargetRaisesAnAlert(t *testing.T) {
+	f := startFixture(t)
+	tabs := []*consoleTab{f.openConsole(nodeA0)}
+	var isDown atomic.Bool
+	webhook := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		if isDown.Load() {
+			writer.WriteHeader(http.StatusBadGateway)
+		}
+	}))
+	defer webhook.Close()
+	f.RunCommand("notification-target", "add", "hook", "--webhook", webhook.URL)
+	rule := notification.QueueConfig{Queue: "arn:epochstore:sqs:::hook", Config: notification.Config{Events: []notification.EventType{notification.ObjectCreatedAll}}}
+	f.RequireNoError(f.NewClient(f.GetEndpoints(clusterA)[0]).SetBucketNotification(t.Context(), bucket, notification.Configuration{QueueConfigs: []notification.QueueConfig{rule}}))
+	isDown.Store(true)
+	f.uploadObjects(clusterA, backlogCount, "new")
+	f.expectDiagnosis(tabs, problem.NotificationsDelayed)
+	tabs[0].waitForText("Notifications: "+bucket+" → hook", "failing", "the webhook answered with status 502")
+	tabs[0].checkLayout("dead-target")
+	f.requireContains(f.RunCommand("status"), "NOTIFICATIONS OF")
+	f.requireContains(f.waitForProblemMetrics(nodeA0, problem.NotificationsDelayed), `epochstore_notification_lag_events{bucket="`+bucket+`",node="a0",site="a",target="hook"}`)
+	isDown.Store(false)
+	f.expectDiagnosis(tabs)
 }

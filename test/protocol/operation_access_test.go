@@ -89,6 +89,8 @@ func prepareOperationCases(c, uploader client) []operationCase {
 		{"PutBucketTagging", "PutBucketTagging", "PUT", "?tagging", tagDocument, nil},
 		{"GetBucketTagging", "GetBucketTagging", "GET", "?tagging", "", nil},
 		{"DeleteBucketTagging", "PutBucketTagging", "DELETE", "?tagging", "", nil},
+		{"PutBucketNotificationConfiguration", "PutBucketNotification", "PUT", "?notification", "<NotificationConfiguration/>", nil},
+		{"GetBucketNotificationConfiguration", "GetBucketNotification", "GET", "?notification", "", nil},
 		{"PutBucketCors", "PutBucketCORS", "PUT", "?cors", "<CORSConfiguration><CORSRule><AllowedOrigin>*</AllowedOrigin><AllowedMethod>GET</AllowedMethod></CORSRule></CORSConfiguration>", nil},
 		{"GetBucketCors", "GetBucketCORS", "GET", "?cors", "", nil},
 		{"DeleteBucketCors", "PutBucketCORS", "DELETE", "?cors", "", nil},

@@ -14,6 +14,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/admin"
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
+	"github.com/epochstore/epochstore/internal/feed/notify"
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/maintenance"
 	"github.com/epochstore/epochstore/internal/multiraft"
@@ -41,14 +42,15 @@ type Sources struct {
 	GetCertificateExpiries func() map[string]time.Time
 
 	// The remaining components are nil on a witness.
-	Disks       *disk.Set
-	Packs       *packstore.Store
-	Maintenance *maintenance.Service
-	Packing     *packing.Service
-	Fragments   *fragments.Service
-	Gateway     *gateway.Gateway
-	Replication *replication.Service
-	S3          *s3.Server
+	Disks         *disk.Set
+	Packs         *packstore.Store
+	Maintenance   *maintenance.Service
+	Packing       *packing.Service
+	Fragments     *fragments.Service
+	Notifications *notify.Service
+	Gateway       *gateway.Gateway
+	Replication   *replication.Service
+	S3            *s3.Server
 }
 
 // NewHandler returns the handler of /metrics. Every series has the labels node and site.
@@ -88,6 +90,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 		collectPackStore(out, c.sources.Packs.GetStatistics())
 		collectPackMaintenance(out, c.sources.Fragments.GetStatistics())
 		collectPacking(out, c.sources.Packing.GetStatistics())
+		collectNotificationCounts(out, c.sources.Notifications)
 		collectGateway(out, c.sources.Gateway.GetStatistics())
 		collectLifecycle(out, c.sources.Maintenance.GetLifecycleStatistics())
 		collectReplication(out, c.sources.Replication.GetStatistics())

@@ -41,6 +41,7 @@ func collectShards(out output, server *admin.Server) {
 	if err != nil {
 		out.metrics <- prometheus.NewInvalidMetric(out.newDescriptor("shard_backlog_objects", ""), err)
 	}
+	collectNotificationLags(out, reports)
 	for _, report := range reports {
 		out, status := out.withLabel("shard", fmt.Sprint(report.ID)), report.Status
 		out.addGauge("shard_backlog_objects", "Objects with changes that the other cluster has not merged.", float64(status.BacklogObjects))

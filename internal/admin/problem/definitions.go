@@ -43,6 +43,7 @@ const (
 	NoSpaceForReplicas     Kind = "NoSpaceForReplicas"
 	CertificateExpiring    Kind = "CertificateExpiring"
 	ErasureOverdue         Kind = "ErasureOverdue"
+	NotificationsDelayed   Kind = "NotificationsDelayed"
 	BucketRevived          Kind = "BucketRevived"
 	BothClustersForced     Kind = "BothClustersForced"
 	DamageFound            Kind = "DamageFound"
@@ -133,6 +134,8 @@ var definitions = []definition{
 		`Run "epochstore certificates renew", or renew them with their own authority, and copy the files to the nodes.`},
 	{ErasureOverdue, Warning, 2 * time.Hour, "Nodes at site {site} may hold deleted data past the erasure deadline",
 		`Run "epochstore compact", which erases it or names the obstacle.`},
+	{NotificationsDelayed, Warning, 5 * time.Minute, "Notifications are not being delivered",
+		`Repair the target, or give it another address with "epochstore notification-target add". Its events are kept for up to seven days.`},
 	{BucketRevived, Warning, 0, "Deleted buckets were kept after a forced failover",
 		"Have each owner delete the bucket, or accept it by setting or deleting its public access block."},
 	{BothClustersForced, Warning, 0, "Both clusters were forced before they met",

@@ -54,13 +54,15 @@ const (
 	GetBucketObjectLockConfiguration
 	GetBucketTagging
 	PutBucketTagging
+	GetBucketNotification
+	PutBucketNotification
 
 	allActions    Action = 1<<iota - 1
 	objectActions        = ListBucket - 1
 	bucketActions        = allActions &^ objectActions
 
 	// version4Actions are unknown to the nodes of cluster version 3, which could not parse a policy that depends on one.
-	version4Actions = GetBucketTagging | PutBucketTagging
+	version4Actions = GetBucketTagging | PutBucketTagging | GetBucketNotification | PutBucketNotification
 )
 
 var actionsByName = map[string]Action{
@@ -84,6 +86,7 @@ var actionsByName = map[string]Action{
 	"GetBucketPublicAccessBlock": GetBucketPublicAccessBlock, "PutBucketPublicAccessBlock": PutBucketPublicAccessBlock,
 	"GetBucketOwnershipControls": GetBucketOwnershipControls, "PutBucketOwnershipControls": PutBucketOwnershipControls,
 	"GetLifecycleConfiguration": GetLifecycleConfiguration, "PutLifecycleConfiguration": PutLifecycleConfiguration,
+	"GetBucketNotification": GetBucketNotification, "PutBucketNotification": PutBucketNotification,
 	"GetBucketObjectLockConfiguration": GetBucketObjectLockConfiguration,
 	"GetBucketTagging":                 GetBucketTagging, "PutBucketTagging": PutBucketTagging,
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/epochstore/epochstore/internal/bucket/lifecycle"
+	"github.com/epochstore/epochstore/internal/bucket/notification"
 	"github.com/epochstore/epochstore/internal/bucket/policy"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/object"
@@ -137,4 +138,10 @@ func (c *Client) SetBucketLifecycle(ctx context.Context, bucket *control.Bucket,
 // SetBucketVersioning sets the versioning state of bucket, and returns a configuration that has it.
 func (c *Client) SetBucketVersioning(ctx context.Context, bucket *control.Bucket, status control.VersioningStatus) (*control.Configuration, error) {
 	return c.submitAsPrimary(ctx, control.SetBucketVersioning{Bucket: bucket.GetReference(), Status: status})
+}
+
+// SetBucketNotifications replaces the notification rules of bucket.
+func (c *Client) SetBucketNotifications(ctx context.Context, bucket *control.Bucket, rules notification.Rules) error {
+	_, err := c.submitAsPrimary(ctx, control.SetBucketNotifications{Bucket: bucket.GetReference(), Rules: rules})
+	return err
 }

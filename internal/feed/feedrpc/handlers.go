@@ -85,7 +85,7 @@ func handleWait(request shardrpc.Request) {
 		var batch feed.Batch
 		defer func() { request.Reply(codec.Encode(&batch)) }()
 		for timeout := time.After(waitTimeout); ; {
-			changed := request.Shard.WatchFeeds()
+			changed := request.Shard.WatchFeed(query.Bucket)
 			if tail := request.Shard.OpenFeed(query.Bucket).Tail; tail > query.Position.Index {
 				batch.LagCount = tail - query.Position.Index
 				return

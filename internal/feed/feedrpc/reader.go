@@ -183,8 +183,8 @@ func (r *Result) requireInventory(reason string) {
 	}
 }
 
-// SelectStart returns how cluster continues from position.
-func SelectStart(position *feed.ShardCursor, cluster topology.Site) feed.Start {
+// selectStart returns how cluster continues from position.
+func selectStart(position *feed.ShardCursor, cluster topology.Site) feed.Start {
 	switch position.Cluster {
 	case 0:
 		return feed.StartOldest
@@ -203,7 +203,7 @@ func (r *Reader) readChanges(ctx context.Context, request Request, result *Resul
 	failures := visitShards(cursor, func(index int, position *feed.ShardCursor) error {
 		var batch feed.Batch
 		err := r.callShard(ctx, position, methodRead, &feed.Query{
-			Bucket: r.Bucket.ID, FeedID: cursor.FeedID, Start: SelectStart(position, r.Cluster), Position: position.Position, Prefix: request.Prefix,
+			Bucket: r.Bucket.ID, FeedID: cursor.FeedID, Start: selectStart(position, r.Cluster), Position: position.Position, Prefix: request.Prefix,
 			MaxCount: max(1, request.MaxCount/shardCount), MaxBytes: maxResponseBytes / shardCount, IsVersioned: r.Bucket.IsVersioned(),
 		}, &batch)
 		if err == nil {

@@ -5,6 +5,7 @@ import { updateContent } from "./dom.js";
 import { showDrainReport, showObject } from "./drain.js";
 import { SEVERITY_CLASSES, formatTime } from "./format.js";
 import { pollHistory, renderCharts } from "./history.js";
+import { renderNotifications } from "./notifications.js";
 import { CLUSTERS, renderBacklogs, renderCluster, renderEpochs, renderProblems, renderWitness } from "./panels.js";
 
 const POLL_INTERVAL_MILLISECONDS = 1000;
@@ -29,6 +30,7 @@ function renderStatus(status) {
   for (const site of CLUSTERS) updateContent(`cluster-${site}`, renderCluster(status, site, selectedNodeID));
   updateContent("witness", renderWitness(status, selectedNodeID));
   updateContent("backlogs", renderBacklogs(status));
+  updateContent("notifications", renderNotifications(status));
   updateContent("epochs", renderEpochs(status));
   updateContent("updated", [describeViewAge(status)]);
   renderCharts(status);

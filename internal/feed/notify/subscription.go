@@ -1,0 +1,194 @@
+package notify
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/base/wait"
+	"github.com/epochstore/epochstore/internal/feed"
+	"github.com/epochstore/epochstore/internal/feed/feedrpc"
+	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/shard/shardrpc"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+const (
+	batchLength, batchBytes = 512, 1 << 20
+	// batchDelay lets the events of a busy shard share a request.
+	batchDelay                   = 10 * time.Millisecond
+	minRetryDelay, maxRetryDelay = 100 * time.Millisecond, 5 * time.Second
+	// recordInterval bounds the events that the next leader or primary repeats.
+	recordInterval = time.Second
+	// idleInterval separates the updates of a position that has no new event.
+	idleInterval = time.Minute
+)
+
+// errNotReady is no failure of the target.
+var errNotReady = errors.New("the shard cannot deliver yet")
+
+// Status describes the deliveries from one bucket to one target.
+type Status struct {
+	Bucket string `json:"bucket"`
+	Target string `json:"target"`
+	// LagEvents counts the entries of the feed that are not delivered yet, including those that no rule selects.
+	LagEvents  uint64  `json:"lag_events"`
+	LagSeconds float64 `json:"lag_seconds"` // The age of the oldest undelivered event.
+	// FailureCount and LastError describe the attempts since the last success.
+	FailureCount uint64 `json:"failure_count"`
+	LastError    string `json:"last_error,omitempty"`
+}
+
+// Add adds the status of another shard.
+func (s *Status) Add(other Status) {
+	if other.FailureCount > 0 {
+		s.LastError = other.LastError
+	}
+	s.LagEvents, s.LagSeconds, s.FailureCount = s.LagEvents+other.LagEvents, max(s.LagSeconds, other.LagSeconds), s.FailureCount+other.FailureCount
+}
+
+// subscription delivers the events of one shard and bucket to one target.
+type subscription struct {
+	*worker
+	key    subscriptionKey
+	cancel context.CancelFunc
+
+	progressMutex sync.Mutex
+	// delivery has no Cluster until the first read. Only deliverEvents changes it.
+	delivery   feed.Delivery
+	status     Status
+	nextIndex  uint64    // Of the first undelivered entry in this cluster's feed.
+	oldestTime time.Time // Of that entry; zero while the deliveries are caught up.
+}
+
+func newSubscription(w *worker, key subscriptionKey, bucketName string, cancel context.CancelFunc) *subscription {
+	s := &subscription{worker: w, key: key, cancel: cancel, status: Status{Bucket: bucketName, Target: key.target}}
+	log := w.Shard.OpenFeed(key.bucket)
+	if stored := log.FindDelivery(key.target); log.ID == key.feedID && stored.Revision == key.revision {
+		s.delivery = stored
+	}
+	s.nextIndex = log.Tail
+	return s
+}
+
+func (s *subscription) getStatus() Status {
+	s.progressMutex.Lock()
+	defer s.progressMutex.Unlock()
+	status, tail := s.status, s.Shard.OpenFeed(s.key.bucket).Tail
+	if status.LagEvents = tail - min(tail, s.nextIndex); !s.oldestTime.IsZero() {
+		status.LagSeconds = max(0, s.options.Now().Sub(s.oldestTime).Seconds())
+	}
+	return status
+}
+
+func (s *subscription) updateProgress(update func()) {
+	s.progressMutex.Lock()
+	defer s.progressMutex.Unlock()
+	update()
+}
+
+func (s *subscription) deliverEvents(ctx context.Context) {
+	for retryDelay := minRetryDelay; ctx.Err() == nil; {
+		changed := s.Shard.WatchFeed(s.key.bucket)
+		switch isCaughtUp, err := s.deliverBatch(ctx); {
+		case errors.Is(err, errNotReady) || ctx.Err() != nil:
+			_ = wait.Sleep(ctx, minRetryDelay)
+		case err != nil:
+			s.failureCount.Add(1)
+			s.updateProgress(func() { s.status.FailureCount, s.status.LastError = s.status.FailureCount+1, err.Error() })
+			s.LogFailure("deliver notifications to target "+s.key.target, err)
+			_ = wait.Sleep(ctx, retryDelay)
+			retryDelay = min(2*retryDelay, maxRetryDelay)
+		case isCaughtUp:
+			select {
+			case <-changed:
+			case <-time.After(idleInterval):
+			case <-ctx.Done():
+			}
+			_ = wait.Sleep(ctx, batchDelay)
+			fallthrough
+		default:
+			retryDelay = minRetryDelay
+		}
+	}
+}
+
+// deliverBatch advances s.delivery only once the target has acknowledged the whole batch.
+func (s *subscription) deliverBatch(ctx context.Context) (isCaughtUp bool, err error) {
+	configuration := s.options.GetConfiguration()
+	bucket := configuration.FindBucketByID(s.key.bucket)
+	if bucket == nil || !s.options.IsPrimary() || s.Shard.OpenFeed(s.key.bucket).ID != s.key.feedID || !s.Shard.IsReconciled(s.Group.GetStatus().GetIncarnation()) {
+		return false, errNotReady
+	}
+	next := feed.Delivery{
+		Target: s.key.target, Revision: s.key.revision, Epoch: s.key.epoch, Cluster: s.options.Cluster,
+		Incarnations: max(s.delivery.Incarnations, feedrpc.SumIncarnations(configuration, s.ID)),
+	}
+	query := feed.Query{
+		Bucket: s.key.bucket, FeedID: s.key.feedID, Start: feed.StartAfterSeen, Position: s.delivery.Position,
+		MaxCount: batchLength, MaxBytes: batchBytes, IsVersioned: bucket.IsVersioned(),
+	}
+	isRestored := s.delivery.Cluster != 0 && next.Incarnations > s.delivery.Incarnations
+	if s.delivery.Cluster == 0 {
+		// This read only finds the position, so that a target that is dead from the start still learns of a gap.
+		query.Start, query.Position.Index, query.MaxCount = feed.StartAtRevision, s.key.revision, 0
+	} else if s.delivery.Cluster == s.options.Cluster && !isRestored {
+		query.Start = feed.StartAtIndex
+	}
+	batch, err := feedrpc.ReadBatch(s.Shard, &query)
+	if err != nil {
+		return false, err
+	}
+	if count := len(batch.Changes); count > 0 {
+		s.updateProgress(func() { s.nextIndex, s.oldestTime = batch.Start, time.UnixMilli(batch.Changes[0].Time) })
+		if batch.Changes[count-1].Revision > configuration.CatalogRevision { // The rules may have changed.
+			return false, errNotReady
+		}
+	}
+	destination, err := s.getSender(s.key.target)
+	if err != nil {
+		return false, err
+	}
+	records := s.makeRecords(bucket, batch.Changes)
+	messages := encodeRecords(destination, records)
+	if isRestored || batch.Gap != feed.GapNone {
+		reason := fmt.Sprintf("events of shard %d have expired, or the shard was restored, rebuilt or started its feed late", s.ID)
+		messages = append([][]byte{encodeNotice("epochstore:Reconcile", bucket.Name, reason, s.options.Now())}, messages...)
+	}
+	if len(messages) > 0 {
+		if err := destination.sendMessages(ctx, messages); err != nil {
+			return false, err
+		}
+	}
+	s.deliveredCount.Add(uint64(len(records)))
+	next.Position = batch.Next
+	s.updateProgress(func() {
+		if s.delivery, s.nextIndex, s.status.FailureCount, s.status.LastError = next, next.Position.Index, 0, ""; batch.LagCount == 0 {
+			s.oldestTime = time.Time{}
+		}
+	})
+	return batch.LagCount == 0, nil
+}
+
+// recordProgress logs s.delivery in both clusters. An unreachable peer delays neither the deliveries nor this cluster's record.
+func (s *subscription) recordProgress(ctx context.Context) {
+	var clusters sync.WaitGroup
+	defer clusters.Wait()
+	for _, cluster := range topology.Clusters {
+		clusters.Go(func() {
+			var recorded feed.Delivery
+			for recordedAt := time.Now(); wait.Sleep(ctx, recordInterval) == nil; {
+				command := &shard.RecordDelivery{Bucket: s.key.bucket, ID: s.key.feedID}
+				s.updateProgress(func() { command.Delivery = s.delivery })
+				// Seen rises with every write to the shard, so it alone is rarely worth a command.
+				isDue := command.Delivery.Position.Index != recorded.Position.Index || recorded.Epoch == 0 || time.Since(recordedAt) >= idleInterval
+				if command.Delivery.Epoch == s.key.epoch && command.Delivery != recorded && isDue &&
+					s.options.Router.Propose(ctx, shardrpc.Address{Cluster: cluster, Shard: s.ID}, command) == nil {
+					recorded, recordedAt = command.Delivery, time.Now()
+				}
+			}
+		})
+	}
+}

@@ -43,6 +43,7 @@ time, so its names and figures may be out of date. The [manual](../README.md#doc
 | [untuned-loads](untuned-loads.md) | Credits that cover a disk's writeback, and pieces on the link |
 | [drain-rate](drain-rate.md) | What limited the drain, found by switching settings during a run |
 | [slow-nodes](slow-nodes.md) | Detecting a slow node, and moving its work |
+| [late-replicas](late-replicas.md) | Committing without a replica that is consistently late, and slow failure domains |
 | [request-routing](request-routing.md) | Leaving a silent leader without a retry storm |
 | [transport](transport.md) | The cost of a message between nodes |
 | [buffer-reuse](buffer-reuse.md) | Bounding the memory of large buffers |

@@ -14,10 +14,10 @@ const (
 	maxSlowdown     = 32
 	// The slowdown follows a higher latency over about riseIntervalCount intervals, and a lower one over fallIntervalCount.
 	riseIntervalCount, fallIntervalCount = 2, 4
-	// Above lastingSlowdown, the baseline rises in one of baselineRiseIntervalCount intervals, which doubles it in about 35 s.
-	// So a latency that has another cause does not suppress elastic work forever.
-	lastingSlowdown           = 8
-	baselineRiseIntervalCount = 8
+	// A delay that remains above lastingSlowdown has another cause. The latency that counts as normal then rises above
+	// the baseline, by a factor of two in 3.5 s. Below lastingSlowdown it returns four times as slowly.
+	lastingSlowdown              = 4
+	toleranceRise, toleranceFall = 1.0 / 35, 1.0 / 140
 	// minBaselineSampleCount intervals always count toward the baseline, because a node may get its first users during a drain.
 	minBaselineSampleCount = 5
 	// An interval with less elastic work than maxBaselineCost counts toward the baseline.
@@ -35,9 +35,9 @@ type governor struct {
 	sampleCount int
 	elasticCost time.Duration
 
-	baseline      medianEstimate
-	halvingCount  float64
-	intervalCount int
+	baseline     medianEstimate
+	halvingCount float64
+	tolerance    float64 // The binary logarithm of the factor between the normal latency and baseline.
 }
 
 // getSlowdown returns the factor, from 1 to maxSlowdown, by which elastic work runs below its full speed.
@@ -93,10 +93,15 @@ func (g *governor) endInterval(state NodeState) {
 	if g.sampleCount > 0 {
 		latency := time.Duration(math.Sqrt(g.squareSum/float64(g.sampleCount)) * float64(time.Second))
 		g.updateBaselineLocked(latency)
-		excess = max(latency-g.baseline.value, 0)
+		excess = max(latency-g.getNormalLatencyLocked(), 0)
+	}
+	if g.getSlowdown() > lastingSlowdown && excess > 0 && g.sampleCount > 0 {
+		g.tolerance += toleranceRise
+	} else {
+		g.tolerance = max(g.tolerance-toleranceFall, 0)
 	}
 	maxHalvingCount := math.Log2(maxSlowdown)
-	switch target := float64(excess) / float64(max(g.baseline.value, minHalvingDelay)); {
+	switch target := float64(excess) / float64(max(g.getNormalLatencyLocked(), minHalvingDelay)); {
 	case state.IsFlushBehind:
 		g.halvingCount = maxHalvingCount
 	case target > g.halvingCount:
@@ -108,14 +113,14 @@ func (g *governor) endInterval(state NodeState) {
 	g.squareSum, g.sampleCount, g.elasticCost = 0, 0, 0
 }
 
+func (g *governor) getNormalLatencyLocked() time.Duration {
+	return time.Duration(float64(g.baseline.value) * math.Exp2(g.tolerance))
+}
+
 // updateBaselineLocked keeps the delay that elastic work causes out of the baseline.
 func (g *governor) updateBaselineLocked(latency time.Duration) {
-	g.intervalCount++
-	isSuppressed := g.getSlowdown() > lastingSlowdown
-	switch {
-	case latency < g.baseline.value || g.baseline.sampleCount < minBaselineSampleCount,
-		isSuppressed && g.intervalCount%baselineRiseIntervalCount == 0,
-		!isSuppressed && g.elasticCost < maxBaselineCost:
+	hasElasticWork := g.elasticCost >= maxBaselineCost || g.getSlowdown() > lastingSlowdown
+	if !hasElasticWork || latency < g.baseline.value || g.baseline.sampleCount < minBaselineSampleCount {
 		g.baseline.addSample(latency)
 	}
 }

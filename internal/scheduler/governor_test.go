@@ -52,15 +52,18 @@ func TestElasticWorkSlowsOnlyForAddedLatency(t *testing.T) {
 func TestDelayFromElasticWorkNeverBecomesTheBaseline(t *testing.T) {
 	s := newSchedulerWithBaseline(testBaseline)
 	getLatency := func(slowdown float64) time.Duration {
-		return testBaseline + time.Duration(float64(40*time.Millisecond)/slowdown)
+		return testBaseline + time.Duration(float64(20*time.Millisecond)/slowdown)
 	}
-	expectSlowdown(t, "after an hour", runIntervals(s, time.Hour, true, getLatency), 3.9, 4.1)
+	expectSlowdown(t, "after an hour", runIntervals(s, time.Hour, true, getLatency), 2.7, 2.8)
 }
 
 func TestDelayFromAnotherCauseDoesNotSuppressElasticWorkForever(t *testing.T) {
 	s := newSchedulerWithBaseline(testBaseline)
-	expectSlowdown(t, "after 10 s", runIntervals(s, 10*time.Second, true, fixLatency(100*time.Millisecond)), maxSlowdown, maxSlowdown)
-	expectSlowdown(t, "after 2 minutes", runIntervals(s, 2*time.Minute, true, fixLatency(100*time.Millisecond)), 1, lastingSlowdown)
+	delayed := fixLatency(10 * testBaseline)
+	expectSlowdown(t, "after 1 s", runIntervals(s, time.Second, true, delayed), maxSlowdown, maxSlowdown)
+	expectSlowdown(t, "after 10 s", runIntervals(s, 9*time.Second, true, delayed), 3, 5)
+	runIntervals(s, time.Minute, true, fixLatency(testBaseline))
+	expectSlowdown(t, "after 1 s of the next delay", runIntervals(s, time.Second, true, delayed), maxSlowdown, maxSlowdown)
 }
 
 func TestElasticWorkSlowsForLateFlushAndForProcessorWait(t *testing.T) {

@@ -119,21 +119,29 @@ func TestCorrectionsDoNotWaitForAnInterruptedRound(t *testing.T) {
 func TestCatchUpYieldsToADrainButShrinks(t *testing.T) {
 	runHarness(t, func(h *harness) {
 		const catchUpCount = 3 * maxSteadyRoundLength
-		h.startMixedDrain()
-		probe := h.getWorker(clusterB).peerProbe
-		probe <- struct{}{}
-		time.Sleep(2 * roundInterval)
+		probeOfB := h.getWorker(clusterB).peerProbe
+		probeOfB <- struct{}{}
+		resumeA := h.suspendOffers(clusterA)
+		h.uploadObject("undrained", 8)
+		h.failOver()
 		h.uploadObjects("catch-up/", catchUpCount, 8)
-		<-probe
+		h.network.Heal()
+		<-probeOfB
 		var backlogs []int64
-		for step := range 5 {
+		for step := range 6 {
+			h.getWorker(clusterB).options.Scheduler.ObserveDrain()
 			h.uploadObjects(fmt.Sprint("load", step, "/"), 400, 8)
 			time.Sleep(time.Second)
 			backlogs = append(backlogs, h.getBacklog(clusterB))
 		}
-		if first, last := backlogs[0], backlogs[len(backlogs)-1]; last >= min(first, catchUpCount) || last < catchUpCount/3 || h.getBacklog(clusterA) == 0 {
+		if middle, last := backlogs[2], backlogs[len(backlogs)-1]; middle >= catchUpCount || last >= middle || last < catchUpCount/3 {
 			t.Errorf("the backlog of b was %v beside the drain, expected it to fall slowly from %d", backlogs, catchUpCount)
 		}
-		h.finishDrain()
+		time.Sleep(maxYieldDuration / 5)
+		if backlog := h.getBacklog(clusterB); backlog > 0 {
+			t.Errorf("the backlog of b is %d after the drain has stalled, expected none", backlog)
+		}
+		resumeA()
+		h.requireConvergence()
 	})
 }

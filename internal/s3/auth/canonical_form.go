@@ -1,12 +1,9 @@
 package auth
 
 import (
-	"net/http"
-	"net/mail"
 	"strings"
 
 	"github.com/epochstore/epochstore/internal/object"
-	"time"
 )
 
 // canonicalForm is one way in which SDKs build the canonical request of Signature Version 4. They differ on tabs and on
@@ -38,13 +35,4 @@ func collapseSpaces(value string) string { return strings.TrimSpace(collapseRuns
 // collapseRuns replaces each run of separators inside value with one space.
 func collapseRuns(value, separators string) string {
 	return strings.Join(strings.FieldsFunc(value, func(r rune) bool { return strings.ContainsRune(separators, r) }), " ")
-}
-
-// ParseDate parses an HTTP date. Like Amazon S3, it also accepts a numeric zone such as -0000.
-func ParseDate(text string) (time.Time, error) {
-	date, err := http.ParseTime(text)
-	if err != nil {
-		date, err = mail.ParseDate(text)
-	}
-	return date.UTC(), err
 }

@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	// deferredPageLength is the number of entries that are listed at a time.
-	deferredPageLength = 64
 	// maxRetryingEntries is the number of failed entries that a node can set
 	// aside for a retry while it ships others.
 	maxRetryingEntries = 8192
@@ -28,14 +26,14 @@ const (
 	settleDelay = 20 * time.Millisecond
 )
 
-// runContentPipeline ships the deferred entries of one priority, in order and concurrently.
+// runContentPipeline ships the deferred entries of one priority concurrently, in the order of deferredCursor.
 func (w *worker) runContentPipeline(ctx context.Context, priority shard.Priority) {
 	var shipments sync.WaitGroup
 	defer shipments.Wait()
 	slots, adaptSlots := newShipmentSlots()
-	for next := uint64(0); ; {
+	for cursor := (deferredCursor{shard: w.Shard, priority: priority}); ; {
 		adaptSlots(w.progress.getRoundTrip())
-		entries, err := w.Shard.ListDeferred(priority, next, deferredPageLength)
+		entries, err := cursor.listEntries()
 		if err != nil {
 			w.Logger.Error("cannot list deferred objects", "error", err)
 		}
@@ -48,7 +46,6 @@ func (w *worker) runContentPipeline(ctx context.Context, priority shard.Priority
 			} else {
 				<-slots
 			}
-			next = entry.Position + 1
 		}
 		for len(entries) == 0 {
 			select {
@@ -161,7 +158,9 @@ func (w *worker) shipUntilMerged(ctx context.Context, s shipment, slots chan str
 		if !errors.Is(err, errWaiting) {
 			w.counters.shippingFailures.Add(1)
 			if backoff == maxShipmentBackoff {
-				w.Logger.Warn("cannot ship object; it stays in the backlog", "bucket", s.key.Bucket, "key", s.key.Name, "error", err)
+				w.shipmentWarnings.Do(func() {
+					w.Logger.Warn("cannot ship object; it stays in the backlog", "bucket", s.key.Bucket, "key", s.key.Name, "error", err)
+				})
 			}
 		} else if backoff <= maxWaitingBackoff || len(slots) < cap(slots) {
 			// The other version has been promoted, so it needs none of slots. But it may never ship, so a long wait must not block other keys.

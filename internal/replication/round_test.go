@@ -145,3 +145,26 @@ func TestCatchUpYieldsToADrainButShrinks(t *testing.T) {
 		h.requireConvergence()
 	})
 }
+
+func TestLargeOverwritesDrainBeforeLargeNewKeys(t *testing.T) {
+	runHarness(t, func(h *harness) {
+		const newCount = 3 * maxShipmentsInFlight
+		h.writeVersion = release.MaxClusterVersion
+		names, overwrites := h.uploadObjects("old/", 20, 8), map[string]object.Version{}
+		h.requireConvergence()
+		resume := h.suspendOffers(clusterA)
+		h.uploadObjects("new/", newCount, deferredBodySize)
+		for _, name := range names {
+			overwrites[name] = h.uploadObject(name, deferredBodySize)
+		}
+		h.failOver()
+		h.linkRate.SetLimit(newCount * deferredBodySize / 30)
+		h.network.Heal()
+		resume()
+		h.waitUntil("the overwrites have shipped", func() bool { return h.countShipped(overwrites) == len(overwrites) })
+		if backlog := h.getBacklog(clusterA); backlog < newCount/3 { // Those in flight precede the overwrites.
+			t.Errorf("the backlog is %d objects after the last overwrite, expected at least %d of the %d new keys", backlog, newCount/3, newCount)
+		}
+		h.finishDrain()
+	})
+}

@@ -79,7 +79,7 @@ func (t *shipmentTable) isWaitingLocked(key object.Key, priority shard.Priority,
 func (t *shipmentTable) admitEntry(deferred shard.DeferredEntry) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.nextPositions[deferred.Priority] = deferred.Entry.Position + 1
+	t.nextPositions[deferred.Priority] = max(t.nextPositions[deferred.Priority], deferred.Entry.Position+1)
 	return t.activateKeyLocked(deferred.Entry.Key, deferred.Priority, deferred)
 }
 

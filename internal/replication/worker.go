@@ -46,6 +46,8 @@ type worker struct {
 	unitReadLocks [unitReadLockCount]chan struct{}
 	unitThrottles unitThrottleTable
 	slowMergeLock chan struct{}
+	// shipmentWarnings limits the log when every object fails, as on the peer's full disks.
+	shipmentWarnings rate.Sometimes
 
 	mutex         sync.Mutex
 	backlogEnd    object.Version // See shard.UnitQuery. It moves once it has shipped, and when the peer returns.
@@ -70,6 +72,7 @@ func (s *Service) newWorker(leader *maintenance.Leader) *worker {
 		promotions:       [...]chan object.Key{make(chan object.Key, maxQueuedPromotions), make(chan object.Key, maxQueuedPromotions)},
 		slowMergeLock:    make(chan struct{}, 1),
 		unitThrottles:    unitThrottleTable{throttles: map[object.Key]*unitThrottle{}},
+		shipmentWarnings: rate.Sometimes{First: 64, Interval: time.Second},
 		shipments:        newShipmentTable(),
 		pins:             newPinnedVersions(),
 		progress:         newProgressMeter(),

@@ -54,6 +54,8 @@ type testNode struct {
 	store        *rowstore.Store
 	storeOptions rowstore.Options
 	shards       [testShardCount]*Shard
+	nextShard    *Shard // For which makeRound is making commands.
+	logIndex     uint64
 	random       *rand.Rand
 	body         []byte
 	sequence     uint64 // The number of changes generated.
@@ -208,6 +210,17 @@ func (n *testNode) makeMerge(count int) []multiraft.Command {
 
 // makeArchiveMerge is makeMerge for a backlog that changes old objects, drawn uniformly, in place of hot ones.
 func (n *testNode) makeArchiveMerge(count int) []multiraft.Command {
+	return []multiraft.Command{n.encodeCommand(n.drawArchiveMerge(count), count)}
+}
+
+// makeHintedMerge is makeArchiveMerge as a follower gets it. The leader's lookups are not timed.
+func (n *testNode) makeHintedMerge(count int) []multiraft.Command {
+	merge := n.drawArchiveMerge(count)
+	merge.Hints = require.Value(n.nextShard.table.Load().ReadHints(merge.makeRowKeys()))
+	return []multiraft.Command{n.encodeCommand(merge, count)}
+}
+
+func (n *testNode) drawArchiveMerge(count int) *Merge {
 	merge := &Merge{Epoch: 1, Offers: make([]Offer, count), HoldEpoch: object.Epoch(*testHoldEpoch)}
 	for index := range merge.Offers {
 		key := makeTestKey(n.random.Uint64())
@@ -216,11 +229,13 @@ func (n *testNode) makeArchiveMerge(count int) []multiraft.Command {
 		}
 		merge.Offers[index] = n.makeOffer(key, OperationPut)
 	}
-	return []multiraft.Command{n.encodeCommand(merge, count)}
+	return merge
 }
 
 func (n *testNode) apply(applied testBatch) {
 	batch := applied.shard.table.Load().NewBatch()
+	n.logIndex++
+	batch.SetLogIndex(n.logIndex)
 	if err := applied.shard.Apply(batch, applied.commands); err != nil {
 		batch.Abort() // Close would wait for it.
 		n.b.Fatal(err)
@@ -242,7 +257,8 @@ func (n *testNode) makeRound(batchLength int, makeCommands func(*testNode, int) 
 	batches := make([]testBatch, testRoundLength/batchLength)
 	return batches, n.measureThreadTime(func() {
 		for index := range batches {
-			batches[index] = testBatch{n.shards[n.random.IntN(testShardCount)], makeCommands(n, batchLength)}
+			n.nextShard = n.shards[n.random.IntN(testShardCount)]
+			batches[index] = testBatch{n.nextShard, makeCommands(n, batchLength)}
 		}
 	})
 }
@@ -281,6 +297,7 @@ func BenchmarkApply(b *testing.B) {
 		{"follower", 40, (*testNode).makeWrites},
 		{"merge", testOffersPerMerge, (*testNode).makeMerge},
 		{"archive", testOffersPerMerge, (*testNode).makeArchiveMerge},
+		{"hinted", testOffersPerMerge, (*testNode).makeHintedMerge},
 	} {
 		b.Run(test.name, func(b *testing.B) {
 			n := newTestNode(b)

@@ -43,7 +43,7 @@ func printDrainedKeys(command *cobra.Command, client *admin.Client, query admin.
 	return nil
 }
 
-// formatDrainedKey returns the result, the parts that have it, whether a copy is retained, and the object.
+// formatDrainedKey returns the result, the operation, the parts that have it, whether a copy is retained, and the object.
 func formatDrainedKey(key admin.DrainedKey) string {
 	parts, retained := key.Applied, "-"
 	switch {
@@ -55,7 +55,7 @@ func formatDrainedKey(key admin.DrainedKey) string {
 	if key.IsRetained {
 		retained = "retained"
 	}
-	return string(key.Result) + "\t" + strings.Join(parts, ",") + "\t" + retained + "\t" + formatObject(key.Bucket, key.Key, key.VersionID) + "\n"
+	return string(key.Result) + "\t" + string(key.Operation) + "\t" + strings.Join(parts, ",") + "\t" + retained + "\t" + formatObject(key.Bucket, key.Key, key.VersionID) + "\n"
 }
 
 // formatObject returns a column for the object, and another for versionID unless that is empty.

@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -29,16 +28,30 @@ const (
 	DrainUnknown    DrainResult = "unknown"    // The shard has a retained copy, but lost its results.
 )
 
+// DrainOperation says what the changes of a key amount to.
+type DrainOperation string
+
+// The operations of a drained key.
+const (
+	DrainPut    DrainOperation = "put"
+	DrainDelete DrainOperation = "delete" // Or a delete marker.
+	DrainEdit   DrainOperation = "edit"
+	DrainPurge  DrainOperation = "purge"
+	// DrainWrite is a change of unknown kind: one from before cluster version 4, or an edit or an empty upload that was overwritten.
+	DrainWrite DrainOperation = "write"
+)
+
 // DrainedKey says what became of one epoch's changes to an object.
 type DrainedKey struct {
-	Result     DrainResult `json:"result"`
-	Bucket     string      `json:"bucket"`
-	Key        string      `json:"key"`
-	VersionID  string      `json:"version_id,omitempty"` // Empty for a null version.
-	IsPrefix   bool        `json:"is_prefix,omitempty"`  // The change is a prefix delete.
-	Applied    []string    `json:"applied,omitempty"`    // Register names.
-	Superseded []string    `json:"superseded,omitempty"`
-	IsRetained bool        `json:"is_retained"` // RestoreObject can restore it.
+	Result     DrainResult    `json:"result"`
+	Operation  DrainOperation `json:"operation"`
+	Bucket     string         `json:"bucket"`
+	Key        string         `json:"key"`
+	VersionID  string         `json:"version_id,omitempty"` // Empty for a null version.
+	IsPrefix   bool           `json:"is_prefix,omitempty"`  // The change is a prefix delete.
+	Applied    []string       `json:"applied,omitempty"`    // Register names.
+	Superseded []string       `json:"superseded,omitempty"`
+	IsRetained bool           `json:"is_retained"` // RestoreObject can restore it.
 }
 
 // DrainQuery selects keys of one epoch's drain.
@@ -106,6 +119,10 @@ func (c *Client) ListDrainedKeys(ctx context.Context, query DrainQuery, visit fu
 	summary.LostShards, summary.CoveredEpochs = taken.listLostResults(record.Epoch), taken.listCoveredEpochs(record.Epoch)
 
 	var mutex sync.Mutex
+	purges := map[object.Key]keyResult{} // Every shard has each purge.
+	visitKey := func(key object.Key, result keyResult) error {
+		return visit(result.describeKey(buckets.getName(key.GetObjectKey().Bucket), key))
+	}
 	readers, ctx := errgroup.WithContext(ctx)
 	readers.SetLimit(drainListConcurrency)
 	for id := range taken.shards[owner] {
@@ -118,33 +135,60 @@ func (c *Client) ListDrainedKeys(ctx context.Context, query DrainQuery, visit fu
 			if err != nil {
 				return err
 			}
-			keys := slices.SortedFunc(maps.Keys(results), func(x, y object.Key) int { return cmp.Or(cmp.Compare(x.Bucket, y.Bucket), cmp.Compare(x.Name, y.Name)) })
+			keys := slices.SortedFunc(maps.Keys(results), object.Key.Compare)
 			mutex.Lock()
 			defer mutex.Unlock()
 			summary.HasExpired = summary.HasExpired || hasExpired
 			for _, key := range keys {
-				if err := visit(results[key].describeKey(buckets.getName(key.GetObjectKey().Bucket), key)); err != nil {
+				if result := results[key]; !key.IsObjectOrVersion() {
+					result.Applied, result.Superseded = result.Applied|purges[key].Applied, result.Superseded|purges[key].Superseded
+					purges[key] = result
+				} else if err := visitKey(key, result); err != nil {
 					return err
 				}
 			}
 			return nil
 		})
 	}
-	err = readers.Wait()
-	return summary, err
+	if err := readers.Wait(); err != nil {
+		return summary, err
+	}
+	for _, key := range slices.SortedFunc(maps.Keys(purges), object.Key.Compare) {
+		if err := visitKey(key, purges[key]); err != nil {
+			return summary, err
+		}
+	}
+	return summary, nil
 }
 
 // keyResult combines the dirty entries and the retained copies of one key.
 type keyResult struct {
 	shard.EntryResult
-	since      object.Version // Of the oldest entry.
-	isRetained bool
-	isLost     bool
+	since object.Version // Of the oldest entry.
+	// content is that of the latest entry that changed the content, whose oldest change was at contentSince.
+	content      shard.ContentChange
+	contentSince object.Version
+	isRetained   bool
+	isLost       bool
+}
+
+func (r keyResult) findOperation(key object.Key) DrainOperation {
+	switch registers := r.Applied | r.Superseded; {
+	case !key.IsObjectOrVersion():
+		return DrainPurge
+	case r.content == shard.ContentDeleted:
+		return DrainDelete
+	case registers != 0 && !registers.Has(object.ContentRegister):
+		return DrainEdit
+	case r.content == shard.ContentPut && r.EntryResult != shard.ResultOverwritten:
+		return DrainPut
+	}
+	return DrainWrite
 }
 
 func (r keyResult) describeKey(bucket string, key object.Key) DrainedKey {
 	described := DrainedKey{
-		Result: DrainApplied, Bucket: bucket, Key: key.GetObjectKey().Name, VersionID: key.DescribeVersionID(),
+		Result: DrainApplied, Operation: r.findOperation(key), Bucket: bucket, Key: key.GetObjectKey().Name, VersionID: key.DescribeVersionID(),
 		IsPrefix: !key.IsObjectOrVersion(), IsRetained: r.isRetained,
 		Applied: (r.Applied &^ r.Superseded).ListNames(), Superseded: r.Superseded.ListNames(),
 	}
@@ -170,6 +214,10 @@ func (c *Client) readDrainResults(ctx context.Context, address shardAddress, epo
 			result, found := results[entry.Key]
 			if !found || result.since.After(entry.Since) {
 				result.since = entry.Since
+			}
+			changesContent := entry.Content == shard.ContentDeleted || (entry.Result.Applied | entry.Result.Superseded).Has(object.ContentRegister)
+			if changesContent && !result.contentSince.After(entry.Since) {
+				result.content, result.contentSince = entry.Content, entry.Since
 			}
 			result.Applied |= entry.Result.Applied
 			result.Superseded |= entry.Result.Superseded

@@ -1995,6 +1995,34 @@ func (z *Condition) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z ContentChange) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ContentChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = ContentChange(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z ContentChange) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *ConvertUpload) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -2717,8 +2745,8 @@ func (z DigestRecords) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *DirtyEntry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, z.Position)
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
@@ -2735,6 +2763,7 @@ func (z *DirtyEntry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.OldestChange.Time)
 	o = msgp.AppendInt64(o, z.Size)
 	o = msgp.AppendBool(o, z.IsNew)
+	o = msgp.AppendUint8(o, uint8(z.Content))
 	return
 }
 
@@ -2813,6 +2842,18 @@ func (z *DirtyEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0003 uint8
+			zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Content")
+				return
+			}
+			z.Content = ContentChange(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2827,15 +2868,15 @@ func (z *DirtyEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DirtyEntry) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + z.Key.Msgsize() + 1 + z.OldestChange.Version.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + z.Key.Msgsize() + 1 + z.OldestChange.Version.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.Uint8Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *DrainedKey) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Key")
@@ -2850,6 +2891,7 @@ func (z *DrainedKey) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x92)
 	o = msgp.AppendUint8(o, uint8(z.Result.Applied))
 	o = msgp.AppendUint8(o, uint8(z.Result.Superseded))
+	o = msgp.AppendUint8(o, uint8(z.Content))
 	return
 }
 
@@ -2920,6 +2962,18 @@ func (z *DrainedKey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0005 uint8
+			zb0005, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Content")
+				return
+			}
+			z.Content = ContentChange(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2934,7 +2988,7 @@ func (z *DrainedKey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DrainedKey) Msgsize() (s int) {
-	s = 1 + z.Key.Msgsize() + z.Since.Msgsize() + 1 + msgp.Uint8Size + msgp.Uint8Size
+	s = 1 + z.Key.Msgsize() + z.Since.Msgsize() + 1 + msgp.Uint8Size + msgp.Uint8Size + msgp.Uint8Size
 	return
 }
 

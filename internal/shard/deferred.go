@@ -83,7 +83,7 @@ func (s *SettleDeferred) apply(tx *transaction) (any, error) {
 			continue
 		}
 		if tx.state.hasEnded(entry.GetEpoch()) && settled.Result != (EntryResult{}) {
-			drained = append(drained, DrainedKey{Key: entry.Key, Since: entry.OldestChange.Version, Result: settled.Result})
+			drained = append(drained, DrainedKey{Key: entry.Key, Since: entry.OldestChange.Version, Result: settled.Result, Content: entry.Content})
 		}
 		if err := tx.retainSuperseded(&entry, settled.Result.Superseded, settled.Offered); err != nil {
 			return nil, err

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"cmp"
+
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/release"
 )
@@ -30,7 +32,19 @@ type DirtyEntry struct {
 	// IsNew says that the oldest change created the object, so the peer shows nothing that the entry corrects.
 	// It only orders the shipping, and needs release.VersionSettledKeys.
 	IsNew bool
+	// Content only feeds the drain report. It is ContentUnknown before release.VersionSettledKeys.
+	Content ContentChange
 }
+
+// ContentChange says what the latest change of an entry's content did. Its values are part of the storage format.
+type ContentChange uint8
+
+// The values of DirtyEntry.Content.
+const (
+	ContentUnknown ContentChange = iota
+	ContentPut                   // Also in an entry that has only edits.
+	ContentDeleted               // By a tombstone or a delete marker.
+)
 
 // IsCorrection reports whether the peer may show a state that the entry's changes replace.
 func (e *DirtyEntry) IsCorrection() bool { return !e.IsNew && e.GetEpoch() != 0 }
@@ -52,6 +66,12 @@ func (tx *transaction) addDirtyChange(row *recordRow, change *object.Record, tim
 	if changesContent {
 		size = change.Content.Size
 	}
+	var content ContentChange
+	if tx.clusterVersion >= release.VersionSettledKeys {
+		if content = ContentPut; changesContent && !change.HasContent() {
+			content = ContentDeleted
+		}
+	}
 	canCoalesce, err := tx.canCoalesceInto(row.DirtyPosition)
 	if err != nil {
 		return err
@@ -59,12 +79,13 @@ func (tx *transaction) addDirtyChange(row *recordRow, change *object.Record, tim
 	if !canCoalesce {
 		row.DirtyPosition = tx.state.Dirty.Tail
 		isNew := mayBeNew && !row.exists && changesContent && change.HasContent() && tx.clusterVersion >= release.VersionSettledKeys
-		return tx.enqueueDirty(DirtyEntry{Key: row.key, OldestChange: ChangeStamp{Version: tx.state.Version, Time: time}, Size: size, IsNew: isNew})
+		return tx.enqueueDirty(DirtyEntry{Key: row.key, OldestChange: ChangeStamp{Version: tx.state.Version, Time: time}, Size: size, IsNew: isNew, Content: content})
 	}
-	if !changesContent || max(size, row.Record.Content.Size) <= sizeTolerance {
+	keepsContentChange := content == ContentUnknown || content == ContentPut && row.Record.HasContent()
+	if !changesContent || keepsContentChange && max(size, row.Record.Content.Size) <= sizeTolerance {
 		return nil
 	}
-	return tx.resizeDirty(row.DirtyPosition, size)
+	return tx.updateDirty(row.DirtyPosition, size, content)
 }
 
 // canCoalesceInto reports whether the entry at position can stand for a new change. Each epoch needs its own
@@ -91,8 +112,8 @@ func (tx *transaction) readDirtyEntry(position uint64) (DirtyEntry, error) {
 	return entries[0], nil
 }
 
-// resizeDirty rewrites the page of the entry at position.
-func (tx *transaction) resizeDirty(position uint64, size int64) error {
+// updateDirty rewrites the page of the entry at position. ContentUnknown keeps its Content.
+func (tx *transaction) updateDirty(position uint64, size int64, content ContentChange) error {
 	page, start := &tx.buffers.dirtyPage, getPageStart(position)
 	tx.savePage(page)
 	entries, err := readQueue[DirtyEntry](tx.batch, prefixDirty, start, min(start+queuePageLength, tx.state.Dirty.Tail))
@@ -101,7 +122,7 @@ func (tx *transaction) resizeDirty(position uint64, size int64) error {
 	}
 	entry := &entries[position-start]
 	tx.getOrCreateCounters(entry.GetEpoch()).BacklogBytes += size - entry.Size
-	entry.Size = size
+	entry.Size, entry.Content = size, cmp.Or(content, entry.Content)
 	page.start, page.data = start, page.data[:0]
 	for index := range entries {
 		tx.appendToPage(page, &entries[index])

@@ -20,9 +20,10 @@ const maxDrainLogPageLength = 2048
 
 // DrainedKey is the result of one dirty entry.
 type DrainedKey struct {
-	Key    object.Key
-	Since  object.Version // Of the entry's oldest change.
-	Result EntryResult
+	Key     object.Key
+	Since   object.Version // Of the entry's oldest change.
+	Result  EntryResult
+	Content ContentChange
 }
 
 // drainLogRow holds either the Results of consecutive entries, as in Acknowledge, or
@@ -158,7 +159,7 @@ func (s *Shard) ReadDrainLog(epoch object.Epoch, filter KeyFilter, from uint64) 
 		}
 		for offset, entry := range entries {
 			if result := row.Results[offset]; result != 0 && entry.GetEpoch() == epoch {
-				page.Keys = append(page.Keys, DrainedKey{Key: entry.Key, Since: entry.OldestChange.Version, Result: decodeEntryResult(result)})
+				page.Keys = append(page.Keys, DrainedKey{Key: entry.Key, Since: entry.OldestChange.Version, Result: decodeEntryResult(result), Content: entry.Content})
 			}
 		}
 		page.Keys = append(page.Keys, row.Keys...)

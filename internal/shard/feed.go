@@ -161,7 +161,7 @@ func (tx *transaction) storeFeedPage(bucket object.BucketID, header *feed.PageHe
 // getHighestVector returns a vector at or above every write that the shard has applied.
 func (s *Shard) getHighestVector() (highest feed.Vector) {
 	highest.Raise(s.cluster.GetPeer(), s.state.Feed.HighestOffered)
-	if version := s.state.Version; s.ownsEpoch(version.Epoch) {
+	if version := s.state.Version; version.Sequence > 0 { // It has issued versions in the logged epoch.
 		highest.Raise(s.cluster, version)
 	} else {
 		highest.Raise(s.cluster, object.Version{Epoch: version.Epoch}.GetPrevious())

@@ -231,7 +231,7 @@ func (tx *transaction) moveBacklogBytes(key object.Key, content *object.Content)
 	for _, part := range content.Parts {
 		err := row.loadStored(tx.batch, uploadKey.MakePartKey(part.Number))
 		if err == nil && row.DirtyPosition >= tx.state.Claimed {
-			size, err = size+part.Size, tx.resizeDirty(row.DirtyPosition, 0)
+			size, err = size+part.Size, tx.updateDirty(row.DirtyPosition, 0, ContentUnknown)
 		}
 		if err != nil {
 			return err
@@ -240,7 +240,7 @@ func (tx *transaction) moveBacklogBytes(key object.Key, content *object.Content)
 	if err := row.loadStored(tx.batch, key); err != nil {
 		return err
 	}
-	return tx.resizeDirty(row.DirtyPosition, size)
+	return tx.updateDirty(row.DirtyPosition, size, ContentUnknown)
 }
 
 // ReadUpload returns an open upload and up to limit of its parts, with numbers above

@@ -134,10 +134,10 @@ func TestVersionedBucketsAcrossFailoverAndDrain(t *testing.T) {
 			s.t.Errorf("%s has %d versions, expected 3", coverKey, count)
 		}
 		drained := strings.Fields(s.runProgram(nil, testcluster.GetBinary(s.t), "drain-report", "1", "--list", "--prefix", s.bucket+"/"))
-		if len(drained) != 5 || drained[0] != "applied" || drained[3] != s.bucket+"/"+coverKey {
+		if len(drained) != 6 || drained[0] != "applied" || drained[1] != "put" || drained[4] != s.bucket+"/"+coverKey {
 			s.t.Fatalf("drain-report lists %q, expected one applied version of %s", drained, coverKey)
 		}
-		s.expectSubstring(s.runProgram(nil, testcluster.GetBinary(s.t), "inspect", s.bucket, coverKey, "--version-id", drained[4]), fmt.Sprint(fileSizes[largeFile], " bytes"))
+		s.expectSubstring(s.runProgram(nil, testcluster.GetBinary(s.t), "inspect", s.bucket, coverKey, "--version-id", drained[5]), fmt.Sprint(fileSizes[largeFile], " bytes"))
 		if c.deleteVersions != nil {
 			c.deleteVersions(s)
 		}

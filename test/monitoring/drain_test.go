@@ -74,7 +74,7 @@ func TestCommandsFollowAFailoverAndItsDrain(t *testing.T) {
 		t.Errorf("the report lists %+v, expected all %d superseded keys", report.SupersededKeys, overwrittenCount)
 	}
 	list := f.RunCommand("drain-report", "--list")
-	f.requireContains(list, "superseded content,headers,tags,acl retained photos/key6", "applied content,headers,tags,acl - photos/key20")
+	f.requireContains(list, "superseded put content,headers,tags,acl retained photos/key6", "applied put content,headers,tags,acl - photos/key20")
 	if lineCount := strings.Count(list, "\n"); lineCount != backlogCount {
 		t.Errorf("the list has %d lines, expected %d:\n%s", lineCount, backlogCount, list)
 	}

@@ -40,6 +40,7 @@ func TestTwoFailoversWithSkewedClocks(t *testing.T) {
 
 func testTwoFailovers(t *testing.T, clockOffset time.Duration, isDrainFirst bool) {
 	f := startFixture(t)
+	checkMirror := f.StartMirror(bucket)
 	f.SetClockOffset(clusterB, clockOffset)
 	first, second, third := uploadObject("epoch 1"), uploadObject("epoch 2"), uploadObject("epoch 3")
 	video := strings.Repeat("v", videoSize)
@@ -103,4 +104,5 @@ func testTwoFailovers(t *testing.T, clockOffset time.Duration, isDrainFirst bool
 	f.HealLink()
 	f.requireRefusal(clusterB, "refused")
 	f.requireConvergence(expected)
+	checkMirror()
 }

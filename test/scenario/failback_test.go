@@ -6,6 +6,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/epochstore/epochstore/internal/testutil/testcluster"
 	"github.com/epochstore/epochstore/internal/tools/workload"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -77,6 +78,7 @@ func TestBacklogDrainsUnderLoadOnHotKeys(t *testing.T) {
 	runInBothOrders(t, func(t *testing.T, isDrainFirst bool) {
 		f := startFixture(t)
 		traffic := f.preloadHotKeys()
+		checkMirror := f.StartMirror(testcluster.WorkloadBucket)
 		f.CutLink()
 		f.RequireNoError(traffic.sendMix(t.Context(), clusterA, 5000))
 		if backlog := f.waitForKnownBacklog(clusterA); backlog < hotKeyCount {
@@ -96,6 +98,7 @@ func TestBacklogDrainsUnderLoadOnHotKeys(t *testing.T) {
 		f.WaitUntil("epoch 1 is drained", func() bool { return len(f.GetStatus().UndrainedEpochs) == 0 })
 		f.RequireNoError(stopLoad())
 		f.CheckHistory(traffic.driver)
+		checkMirror()
 	})
 }
 

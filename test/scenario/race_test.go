@@ -54,7 +54,7 @@ func (f *fixture) restoreClusterA() {
 func TestRacesResolveInVersionOrder(t *testing.T) {
 	runInBothOrders(t, func(t *testing.T, isDrainFirst bool) {
 		f := startFixture(t)
-		races := listRaces()
+		races, checkMirror := listRaces(), f.StartMirror(bucket)
 		for _, race := range races {
 			f.applyChanges(clusterA, race.key, race.replicated...)
 		}
@@ -79,5 +79,6 @@ func TestRacesResolveInVersionOrder(t *testing.T) {
 		f.restoreClusterA()
 		f.requireRefusal(clusterA, "refused")
 		f.requireConvergence(expected)
+		checkMirror()
 	})
 }

@@ -1,11 +1,13 @@
 package simulation
 
 import (
+	"maps"
 	"net/http"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/admin"
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/testutil/require"
@@ -72,4 +74,29 @@ func TestDrainReportDefaultsToTheOtherClusterAfterAForcedFailover(t *testing.T) 
 			})
 		})
 	}
+}
+
+func TestDrainListNamesTheOperationOfCoalescedChanges(t *testing.T) {
+	runVersionTest(t, func(f versionFixture) {
+		f.putResource("edited", "", "shipped")
+		f.runFailback(func(a topology.Site) {
+			f.putResource("first", "", "") // It keeps the later entries unclaimed.
+			time.Sleep(time.Second)
+			f.putResource("edited", "tagging=", emptyTagging)
+			f.putResource("deleted", "", "small")
+			f.deleteVersion(a, "deleted", "")
+			f.deleteVersion(a, "recreated", "")
+			f.putResource("recreated", "", "small")
+			f.deleteVersion(a, "superseded", "")
+		}, func(topology.Site) { f.putResource("superseded", "", "later") })
+		operations := map[string]admin.DrainOperation{}
+		require.Value(f.admin.ListDrainedKeys(f.t.Context(), admin.DrainQuery{Epoch: 1}, func(key admin.DrainedKey) error {
+			operations[key.Key] = key.Operation
+			return nil
+		}))
+		expected := map[string]admin.DrainOperation{"first": "put", "edited": "edit", "deleted": "delete", "recreated": "put", "superseded": "delete"}
+		if !maps.Equal(operations, expected) {
+			t.Errorf("the operations are %v, expected %v", operations, expected)
+		}
+	})
 }

@@ -71,9 +71,10 @@ type SteadyResult struct {
 	// AfterRecovery is the part of AfterEvent that follows recoveryPeriod, for an event with a victim.
 	AfterRecovery Traffic `json:"after_recovery,omitzero"`
 	// WritableSeconds runs from the event to the first acknowledged write of a new epoch.
-	WritableSeconds     float64 `json:"writable_seconds,omitempty"`
-	PreloadPerSecond    float64 `json:"preload_writes_per_second"` // Closed loop.
-	PeakNodeMemoryBytes int64   `json:"peak_node_memory_bytes"`
+	WritableSeconds     float64    `json:"writable_seconds,omitempty"`
+	PreloadPerSecond    float64    `json:"preload_writes_per_second"` // Closed loop.
+	PeakNodeMemoryBytes int64      `json:"peak_node_memory_bytes"`
+	FeedDelays          FeedDelays `json:"feed_delays,omitzero"`
 	Validation
 
 	Deployment Description     `json:"deployment"`
@@ -191,7 +192,7 @@ func (s *steady) restoreDeployment(ctx context.Context) error {
 
 func (s *steady) collectFigures(ctx context.Context) (err error) {
 	result, duration := &s.result, s.result.Options.Duration
-	result.PeakNodeMemoryBytes = s.monitor.getPeakMemoryBytes()
+	result.PeakNodeMemoryBytes, result.FeedDelays = s.monitor.getPeakMemoryBytes(), s.consumers.summarizeDelays()
 	start := s.foregroundStartedAt.Add(warmupDuration)
 	if result.Steady, err = s.measureTraffic(ctx, start, start.Add(duration)); err != nil {
 		return err

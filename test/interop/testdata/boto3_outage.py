@@ -131,7 +131,7 @@ class PurgeAccount(Case):
         expect_error("NoSuchKey", self.call, "get_object")
         self.expect_anonymous_status(403)
         line = run_command("drain-report", "1", "--list", "--prefix", f"{bucket}/{self.prefix}").split()
-        expect_equal([line[0], *line[2:]], ["superseded", "-", f"{bucket}/{self.key}"])
+        expect_equal([line[0], *line[3:]], ["superseded", "-", f"{bucket}/{self.key}"])
         self.restore(1, expected_error="retains no copy")
 
 

@@ -15,6 +15,8 @@ const (
 	MaxChangesWait = 20 * time.Second
 	// changesBatchDelay lets a waiting consumer read many events per round of calls to the shards.
 	changesBatchDelay = 10 * time.Millisecond
+	// maxWaitedShards bounds the calls that the waiting consumers of one node have in flight.
+	maxWaitedShards = 16 << 10
 )
 
 // ReadChanges returns the next events of bucket. If there are none, it waits for one
@@ -36,8 +38,12 @@ func (g *Gateway) ReadChanges(ctx context.Context, bucket Bucket, request feedrp
 	}
 }
 
-// waitForChanges holds no admission, because a waiting consumer is no load.
+// waitForChanges does not count as a pending request, because its duration is no sign of overload.
 func (g *Gateway) waitForChanges(ctx context.Context, bucket Bucket, cursor *feed.Cursor, hasTimeLeft func() bool) error {
+	if !g.changeWaits.TryAcquire(int64(len(cursor.Shards))) {
+		return g.admission.refuseRequest()
+	}
+	defer g.changeWaits.Release(int64(len(cursor.Shards)))
 	for hasTimeLeft() {
 		role, err := g.selectReadRole(ctx, bucket)
 		if err != nil {
@@ -52,6 +58,10 @@ func (g *Gateway) waitForChanges(ctx context.Context, bucket Bucket, cursor *fee
 }
 
 func (g *Gateway) readChangesOnce(ctx context.Context, bucket Bucket, request feedrpc.Request) (result *feedrpc.Result, err error) {
+	if err := g.admission.beginListing(); err != nil {
+		return nil, err
+	}
+	defer g.admission.endListing()
 	var refusal error
 	err = g.runRead(ctx, bucket, func(scope readScope) (readEvidence, error) {
 		reader := feedrpc.Reader{Router: g.router, Configuration: scope.configuration, Cluster: scope.cluster, Bucket: bucket.Bucket}

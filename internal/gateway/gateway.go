@@ -74,6 +74,7 @@ type Gateway struct {
 	sequencers  []sequencer  // By shard.
 	admission   *admission
 	purges      *semaphore.Weighted
+	changeWaits *semaphore.Weighted
 
 	deletionFences  singleflight.Group
 	fencedRevisions [topology.Witness + 1]atomic.Uint64 // By cluster: a catalog revision that all its shards have logged.
@@ -85,17 +86,18 @@ type Gateway struct {
 // New returns a Gateway with a new session.
 func New(options Options) *Gateway {
 	g := &Gateway{
-		node:       options.Node,
-		site:       options.Node.GetSite(),
-		control:    options.Control,
-		router:     options.Router,
-		packs:      options.Packs,
-		server:     options.Server,
-		now:        options.Now,
-		shardCount: options.Control.GetConfiguration().ShardCount,
-		admission:  newAdmission(),
-		purges:     semaphore.NewWeighted(maxConcurrentPurges),
-		stages:     options.Stages,
+		node:        options.Node,
+		site:        options.Node.GetSite(),
+		control:     options.Control,
+		router:      options.Router,
+		packs:       options.Packs,
+		server:      options.Server,
+		now:         options.Now,
+		shardCount:  options.Control.GetConfiguration().ShardCount,
+		admission:   newAdmission(),
+		changeWaits: semaphore.NewWeighted(maxWaitedShards),
+		purges:      semaphore.NewWeighted(maxConcurrentPurges),
+		stages:      options.Stages,
 	}
 	g.packTargets = g.newPackTargets()
 	g.sequencers = make([]sequencer, g.shardCount)

@@ -33,6 +33,7 @@ var (
 	testMemoryBytes = flag.Int("memory-bytes", 0, "rowstore.Options.MemoryBytes in a benchmark")
 	testDirectory   = flag.String("store-directory", "", "directory that keeps a benchmark's store for further runs with the same -record-count")
 	testHoldEpoch   = flag.Uint("hold-epoch", 0, "1 makes a benchmark's writes and merges hold the content that they remove")
+	testHasFeed     = flag.Bool("feed", false, "enable the change feed of the bucket in a benchmark")
 	testIsUncached  = flag.Bool("uncached", false, "evict the index from the page cache ten times a second in a benchmark")
 )
 
@@ -97,6 +98,9 @@ func newTestNode(b *testing.B) *testNode {
 	n.random = rand.New(rand.NewPCG(1, n.sequence))
 	// Like the failback benchmark, this loads the hot keys last.
 	n.mergePackedRecords(testHotKeyCount/testShardsPerCluster, func(number uint64) object.Key { return makeTestKey(scatterNumber(number)) })
+	for index := 0; *testHasFeed && index < testShardCount; index++ {
+		n.apply(testBatch{n.shards[index], []multiraft.Command{n.encodeCommand(&SetFeed{Bucket: makeTestKey(0).Bucket, ID: 1}, 0)}})
+	}
 	n.waitUntilIdle()
 	b.Cleanup(func() {
 		n.store.SetMetadata(testSequenceKey, binary.BigEndian.AppendUint64(nil, n.sequence))

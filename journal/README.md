@@ -44,6 +44,7 @@ time, so its names and figures may be out of date. The [manual](../README.md#doc
 | [drain-rate](drain-rate.md) | What limited the drain, found by switching settings during a run |
 | [slow-nodes](slow-nodes.md) | Detecting a slow node, and moving its work |
 | [late-replicas](late-replicas.md) | Committing without a replica that is consistently late, and slow failure domains |
+| [leader-routing](leader-routing.md) | How the load balancer learns each key's leader |
 | [request-routing](request-routing.md) | Leaving a silent leader without a retry storm |
 | [transport](transport.md) | The cost of a message between nodes |
 | [buffer-reuse](buffer-reuse.md) | Bounding the memory of large buffers |
@@ -81,6 +82,8 @@ time, so its names and figures may be out of date. The [manual](../README.md#doc
 | [fragments](fragments.md) | Placing, repairing and collecting fragments |
 | [packing-the-log](packing-the-log.md) | Finding the bodies to pack, and space under churn |
 | [photos-beside-the-log](photos-beside-the-log.md) | Whether mid-sized bodies should bypass the log |
+| [photo-traffic](photo-traffic.md) | Bytes sent and written per uploaded byte, shared packing, and what limits large uploads |
+| [appendable-packs](appendable-packs.md) | A prototype that writes photos as stripes instead of through the log |
 | [large-reads](large-reads.md) | CPU per byte of large reads |
 | [erasure](erasure.md) | Erasing deleted objects within a deadline |
 | [damage](damage.md) | Repairing only what is damaged |

@@ -33,3 +33,19 @@ Two things failed:
 
 A later profile of one node in five (3 s, on a saturated machine) showed no single cause left. A 64 MiB GET spent 45% in system calls, 15% in TLS, 6% in decrypting
 the body and 11% in six different copies. A PUT spent 26% in system calls, 24% in MD5 and 18% in nine copies.
+
+## Ranges, and the rate of one stream
+
+A range or a 304 of a packed photo read the whole body. It now reads the range, or nothing. Such a range is verified by the checksums of its blocks, like a range of a video.
+
+One connection between nodes carries about 1 GB/s, and six chunks of read-ahead lay in one or two fragments. A download now reads up to 16 chunks ahead, within an equal
+share of the budget. An upload ran MD5, at 620 MB/s, on the goroutine that also reads and encrypts. After its first MiB it now hashes on a second one.
+
+One client, 100 MiB, 2 x 4 nodes on a quiet machine, three alternating runs. Each change affects only one column.
+
+| MB/s | PUT | GET |
+|---|---|---|
+| Before | 331, 323, 301 | 939, 1,218, 1,104 |
+| After | 351, 362, 359 | 1,466, 1,518, 1,330 |
+
+Copies and POST uploads keep the plain hash. Their readers are not reset after a failure, so a pipeline would leak its goroutine.

@@ -12,7 +12,7 @@ import (
 
 // Like XFS, tmpfs gets an fdatasync from vfs.Default.
 func TestSyncToIsNoFullSyncOutsideExt4(t *testing.T) {
-	directory, err := os.MkdirTemp("/dev/shm", "pagecache")
+	directory, err := os.MkdirTemp("/dev/shm", "pagecache") //nolint:usetesting // t.TempDir may be on ext4.
 	if err != nil {
 		t.Skip("the test needs a tmpfs:", err)
 	}

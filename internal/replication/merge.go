@@ -64,7 +64,7 @@ func (w *worker) waitForFirstWatermarks(ctx context.Context) error {
 
 // decodeMerge returns the peer's offers in payload, and their bodies.
 func (w *worker) decodeMerge(payload []byte) (*shard.Merge, []byte, error) {
-	merge, data, err := decodeCommand[*shard.Merge](payload)
+	merge, data, err := decodeOffers(payload)
 	if err != nil {
 		return nil, nil, err
 	}

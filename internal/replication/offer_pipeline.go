@@ -106,7 +106,6 @@ func (w *worker) addObjects(ctx context.Context, batch *offerBatch, objects []sh
 		}
 	}
 	w.addUnits(ctx, batch, units.groups)
-	batch.byteCount += int64(batch.merge.Msgsize())
 }
 
 func (b *offerBatch) addBody(body []byte) {
@@ -122,11 +121,13 @@ func (w *worker) sendBatch(ctx context.Context, batch *offerBatch, loadSlots <-c
 		close(batch.answered)
 		return nil
 	}
+	payload := w.encodeOffers(&batch.merge, batch.bodies)
+	batch.byteCount += int64(len(payload[0]))
 	transfer, err := w.beginBatchTransfer(ctx, batch)
 	if <-loadSlots; err != nil {
 		return err
 	}
-	if batch.outcomes, err = w.sendOffers(ctx, request{batch: batch, transfer: transfer, readEpoch: batch.readEpoch}, &batch.merge, batch.bodies); err == nil {
+	if batch.outcomes, err = w.sendOffers(ctx, request{batch: batch, payload: payload, transfer: transfer, readEpoch: batch.readEpoch}, &batch.merge, batch.bodies); err == nil {
 		batch.bodies = nil // The batch may wait for the answers to earlier ones.
 		close(batch.answered)
 	}

@@ -97,9 +97,20 @@ func (s *Service) hasCeilings() bool {
 	return s.options.GetConfiguration().ClusterVersion >= release.VersionSettledKeys
 }
 
-// sendOffers makes r offer records to the peer, and returns the outcome of each.
+// encodeOffers returns the payload of methodOffer.
+func (w *worker) encodeOffers(merge *shard.Merge, bodies [][]byte) [][]byte {
+	command := w.encodeMerge(merge)
+	if w.hasCeilings() {
+		command = compressCommand(command)
+	}
+	return append([][]byte{command}, bodies...)
+}
+
+// sendOffers makes r offer records to the peer, and returns the outcome of each. r.payload may hold the result of encodeOffers.
 func (w *worker) sendOffers(ctx context.Context, r request, merge *shard.Merge, bodies [][]byte) ([]shard.Outcome, error) {
-	r.method, r.payload = methodOffer, append([][]byte{w.encodeMerge(merge)}, bodies...)
+	if r.method = methodOffer; r.payload == nil {
+		r.payload = w.encodeOffers(merge, bodies)
+	}
 	reply, err := w.callPeer(ctx, r)
 	if err != nil {
 		return nil, err

@@ -42,6 +42,8 @@ time, so its names and figures may be out of date. The [manual](../README.md#doc
 | [scheduler](scheduler.md) | One scheduler for all background work |
 | [untuned-loads](untuned-loads.md) | Credits that cover a disk's writeback, and pieces on the link |
 | [drain-rate](drain-rate.md) | What limited the drain, found by switching settings during a run |
+| [drain-order](drain-order.md) | Corrections first, and the first seconds of a drain |
+| [rate-cliffs](rate-cliffs.md) | Backlogs that shipped slower than steady replication |
 | [slow-nodes](slow-nodes.md) | Detecting a slow node, and moving its work |
 | [late-replicas](late-replicas.md) | Committing without a replica that is consistently late, and slow failure domains |
 | [leader-routing](leader-routing.md) | How the load balancer learns each key's leader |

@@ -50,6 +50,9 @@ While no node was slow, the nodes sent about 200 MB/s each at 3,200 writes a sec
 
 With 40 nodes one slow node does not narrow the code. Giving a slow node fragments would avoid both costs, but would let a slow disk pace all packing, so it was not built.
 
+Postponing the packing of the log by up to one pack age while the code is narrow was built, and not kept. In one pair of runs on one machine, with a node slowed for 8 s, re-encodings fell from 38 to 26, because
+uploads' packs cannot wait. Bytes sent fell by 3%, which is within the noise, and the logs ended 19% larger.
+
 ## What remains
 
 A primary with the log in front must send 1.36 bytes for Raft, 0.93 across the link, 0.62 to these readers, 0.43 for fragments of uploads and 0.36 for packing: 3.7 in all.

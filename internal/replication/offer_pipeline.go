@@ -38,6 +38,7 @@ type offerBatch struct {
 }
 
 // startBatch offers objects as batch, on a goroutine of r. If isPacked is set, their bodies take the packed route.
+// A batch with plain bodies overtakes no earlier one, because it may occupy a slow link, and answers are acknowledged in order.
 func (w *worker) startBatch(ctx context.Context, r *round, batch *offerBatch, reader *shard.DirtyReader, objects []shard.DirtyObject, isPacked bool) error {
 	offerObjects := func() error {
 		defer r.window.releaseSlot()
@@ -57,24 +58,50 @@ func (w *worker) startBatch(ctx context.Context, r *round, batch *offerBatch, re
 			return err
 		}
 		if packed != nil {
+			previous, dispatched := r.packedDispatch, make(chan struct{})
+			r.packedDispatch = dispatched
 			r.tasks.Go(func() error {
-				defer packed.release()
-				if err := packed.waitForPack(ctx); err != nil {
+				isComplete, err := packed.waitForPack(ctx)
+				if err == nil && !isComplete {
+					err = waitForDispatch(ctx, previous)
+				}
+				if err == nil {
+					err = acquireSlots()
+				}
+				if err != nil {
+					packed.release()
 					return err
 				}
-				if err := acquireSlots(); err != nil {
-					return err
-				}
-				return offerObjects()
+				r.tasks.Go(func() error {
+					defer packed.release()
+					return offerObjects()
+				})
+				defer close(dispatched)
+				return waitForDispatch(ctx, previous)
 			})
 			return nil
 		}
+	} else if err := waitForDispatch(ctx, r.packedDispatch); err != nil {
+		return err
 	}
 	if err := acquireSlots(); err != nil {
 		return err
 	}
 	r.tasks.Go(offerObjects)
 	return nil
+}
+
+// waitForDispatch waits until dispatched, a value of round.packedDispatch, is nil or closed.
+func waitForDispatch(ctx context.Context, dispatched <-chan struct{}) error {
+	if dispatched == nil {
+		return nil
+	}
+	select {
+	case <-dispatched:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // isBodyAttached reports whether the body of record travels with the offer for entry.

@@ -3,10 +3,12 @@ package replication
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/pack"
 	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/replication/builder"
 	"github.com/epochstore/epochstore/internal/shard"
@@ -115,14 +117,14 @@ func (w *worker) packBodies(ctx context.Context, objects []shard.DirtyObject) (*
 }
 
 // waitForPack gives each object whose body is in the peer's pack its extent. DirtyReader.LoadBodies loads the others.
-func (p *packedBodies) waitForPack(ctx context.Context) error {
+func (p *packedBodies) waitForPack(ctx context.Context) (isComplete bool, _ error) {
 	extents, err := p.share.WaitForExtents(ctx)
 	for index := range extents {
 		if !extents[index].IsEmpty() {
 			p.objects[index].SetPacked(&extents[index])
 		}
 	}
-	return err
+	return !slices.ContainsFunc(extents, pack.Extent.IsEmpty), err
 }
 
 // shipPackedBody is the rest of shipInlineBody on the packed route.

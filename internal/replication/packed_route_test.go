@@ -2,6 +2,7 @@ package replication
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync/atomic"
 	"testing"
@@ -181,6 +182,38 @@ func TestCheckReplacesAPackThatItsBuilderHasCorrupted(t *testing.T) {
 		for _, name := range names {
 			_, _, err := h.getWorker(clusterB).Shard.ReadObject(h.t.Context(), makeKey(name), func(*object.Record) bool { return true })
 			h.requireNoError(err)
+		}
+		h.requireConvergence()
+	})
+}
+
+// The batches of abandoned packs become ready together. Only those at the head of a round can be acknowledged.
+func TestBodiesOfAbandonedPacksShipInOrder(t *testing.T) {
+	runHarness(t, func(h *harness) {
+		const overwriteCount, newCount = bodiesPerPack, 5 * bodiesPerPack
+		h.writeVersion = release.MaxClusterVersion
+		names := h.uploadObjects("old/", overwriteCount, 8)
+		h.requireConvergence()
+		h.linkRate.SetLimit(2 << 20)
+		overwrites, newKeys := map[string]object.Version{}, map[string]object.Version{}
+		h.cutLink()
+		time.Sleep(2 * heartbeatTimeout)
+		h.startDrain(func() {
+			for index := range newCount {
+				name := fmt.Sprint("new/", index)
+				newKeys[name] = h.uploadObject(name, maxAttachedBodySize)
+			}
+			for _, name := range names {
+				overwrites[name] = h.uploadObject(name, maxAttachedBodySize)
+			}
+		})
+		h.waitUntil("the overwrites are acknowledged", func() bool { return h.getBacklog(clusterA) <= newCount })
+		if count := h.countShipped(newKeys); count > newCount/3 {
+			t.Errorf("%d of %d new keys have shipped before the overwrites were acknowledged, expected at most a third", count, newCount)
+		}
+		h.waitUntil("a third of the new keys are acknowledged", func() bool { return h.getBacklog(clusterA) <= newCount*2/3 })
+		if count := h.countShipped(newKeys); count > newCount*3/4 {
+			t.Errorf("%d of %d new keys have shipped before a third were acknowledged, expected at most three quarters", count, newCount)
 		}
 		h.requireConvergence()
 	})

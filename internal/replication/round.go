@@ -52,6 +52,8 @@ type round struct {
 	// These belong to sendBatches.
 	taken        bitset.BitSet // By offset from from: the entries that an early pass has offered, in this round or with a result in an earlier one.
 	offeredCount uint64        // By passBodies and passFinal.
+	// packedDispatch is closed once every batch so far on the packed route has its slots. It is nil before the first.
+	packedDispatch chan struct{}
 }
 
 func (w *worker) runOfferPipeline(ctx context.Context) {

@@ -421,8 +421,8 @@ func (z *Delivery) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o = msgp.AppendUint8(o, uint8(z.Origin))
 	o, err = z.Key.MarshalMsg(o)
@@ -446,22 +446,23 @@ func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendInt64(o, z.Size)
-	o = msgp.AppendString(o, z.ETag)
+	o = msgp.AppendBytes(o, (z.MD5)[:])
+	o = msgp.AppendInt(o, z.PartCount)
 	o = msgp.AppendInt64(o, z.LastModified)
 	o = msgp.AppendString(o, string(z.Owner))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Tags)))
-	for za0001 := range z.Tags {
-		o, err = z.Tags[za0001].MarshalMsg(o)
+	for za0002 := range z.Tags {
+		o, err = z.Tags[za0002].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Tags", za0001)
+			err = msgp.WrapError(err, "Tags", za0002)
 			return
 		}
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Grants)))
-	for za0002 := range z.Grants {
-		o, err = z.Grants[za0002].MarshalMsg(o)
+	for za0003 := range z.Grants {
+		o, err = z.Grants[za0003].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Grants", za0002)
+			err = msgp.WrapError(err, "Grants", za0003)
 			return
 		}
 	}
@@ -556,9 +557,17 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.ETag, bts, err = msgp.ReadStringBytes(bts)
+		bts, err = msgp.ReadExactBytes(bts, (z.MD5)[:])
 		if err != nil {
-			err = msgp.WrapError(err, "ETag")
+			err = msgp.WrapError(err, "MD5")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.PartCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PartCount")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -599,10 +608,10 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		} else {
 			z.Tags = make([]object.Pair, zb0006)
 		}
-		for za0001 := range z.Tags {
-			bts, err = z.Tags[za0001].UnmarshalMsg(bts)
+		for za0002 := range z.Tags {
+			bts, err = z.Tags[za0002].UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Tags", za0001)
+				err = msgp.WrapError(err, "Tags", za0002)
 				return
 			}
 		}
@@ -624,10 +633,10 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		} else {
 			z.Grants = make([]object.Grant, zb0007)
 		}
-		for za0002 := range z.Grants {
-			bts, err = z.Grants[za0002].UnmarshalMsg(bts)
+		for za0003 := range z.Grants {
+			bts, err = z.Grants[za0003].UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Grants", za0002)
+				err = msgp.WrapError(err, "Grants", za0003)
 				return
 			}
 		}
@@ -654,13 +663,13 @@ func (z *Entry) Msgsize() (s int) {
 	} else {
 		s += z.Versions.Msgsize()
 	}
-	s += msgp.Int64Size + msgp.StringPrefixSize + len(z.ETag) + msgp.Int64Size + msgp.StringPrefixSize + len(string(z.Owner)) + msgp.ArrayHeaderSize
-	for za0001 := range z.Tags {
-		s += z.Tags[za0001].Msgsize()
+	s += msgp.Int64Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.IntSize + msgp.Int64Size + msgp.StringPrefixSize + len(string(z.Owner)) + msgp.ArrayHeaderSize
+	for za0002 := range z.Tags {
+		s += z.Tags[za0002].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
-	for za0002 := range z.Grants {
-		s += z.Grants[za0002].Msgsize()
+	for za0003 := range z.Grants {
+		s += z.Grants[za0003].Msgsize()
 	}
 	return
 }
@@ -1501,10 +1510,11 @@ func (z Start) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendUint64(o, uint64(z.Bucket))
 	o = msgp.AppendUint64(o, z.ID)
+	o = msgp.AppendString(o, string(z.Owner))
 	o = msgp.AppendBool(o, z.IsStopped)
 	o = msgp.AppendUint64(o, z.Start)
 	o = msgp.AppendUint64(o, z.Head)
@@ -1561,6 +1571,18 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0003 string
+			zb0003, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Owner")
+				return
+			}
+			z.Owner = object.UserID(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		z.IsStopped, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "IsStopped")
@@ -1609,14 +1631,14 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Floor")
 			return
 		}
-		if zb0003 != uint32(2) {
-			err = msgp.ArrayError{Wanted: uint32(2), Got: zb0003}
+		if zb0004 != uint32(2) {
+			err = msgp.ArrayError{Wanted: uint32(2), Got: zb0004}
 			return
 		}
 		for za0001 := range z.Floor {
@@ -1645,20 +1667,20 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Deliveries")
 			return
 		}
-		if zb0004 > zf88ce922limitArrays {
+		if zb0005 > zf88ce922limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Deliveries) >= int(zb0004) {
-			z.Deliveries = (z.Deliveries)[:zb0004]
+		if cap(z.Deliveries) >= int(zb0005) {
+			z.Deliveries = (z.Deliveries)[:zb0005]
 		} else {
-			z.Deliveries = make([]Delivery, zb0004)
+			z.Deliveries = make([]Delivery, zb0005)
 		}
 		for za0002 := range z.Deliveries {
 			bts, err = z.Deliveries[za0002].UnmarshalMsg(bts)
@@ -1684,7 +1706,7 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *State) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(string(z.Owner)) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Floor {
 		s += z.Floor[za0001].Msgsize()
 	}

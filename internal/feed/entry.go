@@ -58,9 +58,10 @@ type Entry struct {
 
 	// These are zero unless the record is visible.
 	Size         int64
-	ETag         string
-	LastModified int64 // Unix milliseconds.
-	Owner        object.UserID
+	MD5          [16]byte
+	PartCount    int           // Zero unless the content is a multipart upload.
+	LastModified int64         // Unix milliseconds.
+	Owner        object.UserID // A stored entry omits State.Owner.
 	Tags         []object.Pair
 	Grants       []object.Grant
 }
@@ -78,7 +79,9 @@ func NewEntry(key object.Key, record *object.Record) Entry {
 	if !record.HasContent() {
 		return entry
 	}
-	entry.Kind, entry.Size, entry.ETag = KindPut, record.Content.Size, record.Content.GetETag()
+	if entry.Kind, entry.Size, entry.MD5 = KindPut, record.Content.Size, record.Content.MD5; record.Content.Upload != nil {
+		entry.PartCount = len(record.Content.Parts)
+	}
 	entry.Tags, entry.Grants = record.Tags.Values, record.ACL.Grants
 	if record.GetLatestVersion() != record.Content.Version {
 		entry.Versions = new(record.GetVersions())

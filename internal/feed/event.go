@@ -123,7 +123,7 @@ func (c *Change) MakeEvent(shard *topology.ShardID, isVersioned bool) Event {
 	if event.IsDeleteMarker = entry.Content.Flags.IsDeleteMarker(); event.IsDeleteMarker {
 		return event
 	}
-	event.ETag, event.Size, event.Changed = entry.ETag, &entry.Size, entry.Changed.ListNames()
+	event.ETag, event.Size, event.Changed = object.FormatETag(entry.MD5, entry.PartCount), &entry.Size, entry.Changed.ListNames()
 	event.Versions = string(entry.GetVersions().Append(make([]byte, 0, 64)))
 	event.Tags, event.Grants = make(map[string]string, len(entry.Tags)), make([]Grant, len(entry.Grants))
 	for _, tag := range entry.Tags {

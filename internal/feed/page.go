@@ -29,7 +29,8 @@ func (v Vector) Includes(other Vector) bool { return !other[0].After(v[0]) && !o
 // State describes the feed of one bucket in one shard. Positions count its entries, and are local to the cluster.
 type State struct {
 	Bucket object.BucketID
-	ID     uint64 // The catalog revision that enabled the feed.
+	ID     uint64        // The catalog revision that enabled the feed.
+	Owner  object.UserID // Of the bucket.
 	// IsStopped says that the shard appends nothing. It removes the State with the last page.
 	IsStopped bool
 	// Invariant: Head <= Tail, and Start <= Tail. Pages below Start are of an earlier ID.

@@ -94,6 +94,7 @@ func (l *Log) ReadBatch(query *Query) (batch Batch, err error) {
 			}
 			err = page.VisitEntries(next.Index, func(position uint64, entry *Entry) bool {
 				if next.Index = position + 1; query.selectsEntry(entry) {
+					entry.Owner = cmp.Or(entry.Owner, l.Owner)
 					batch.Changes = append(batch.Changes, Change{Entry: *entry, Time: page.Time, Revision: page.Revision, IsLatest: true})
 					byteCount += entry.Msgsize()
 				} else {

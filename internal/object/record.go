@@ -130,9 +130,17 @@ func (c *Content) IsInline() bool { return len(c.Parts) == 0 }
 
 // GetETag returns the entity tag without quotation marks.
 func (c *Content) GetETag() string {
-	digest := hex.EncodeToString(c.MD5[:])
 	if c.Upload == nil {
+		return FormatETag(c.MD5, 0)
+	}
+	return FormatETag(c.MD5, len(c.Parts))
+}
+
+// FormatETag returns an entity tag without quotation marks. partCount is zero unless the content is a multipart upload.
+func FormatETag(md5 [16]byte, partCount int) string {
+	digest := hex.EncodeToString(md5[:])
+	if partCount == 0 {
 		return digest
 	}
-	return digest + "-" + strconv.Itoa(len(c.Parts))
+	return digest + "-" + strconv.Itoa(partCount)
 }

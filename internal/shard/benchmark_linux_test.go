@@ -99,7 +99,7 @@ func newTestNode(b *testing.B) *testNode {
 	// Like the failback benchmark, this loads the hot keys last.
 	n.mergePackedRecords(testHotKeyCount/testShardsPerCluster, func(number uint64) object.Key { return makeTestKey(scatterNumber(number)) })
 	for index := 0; *testHasFeed && index < testShardCount; index++ {
-		n.apply(testBatch{n.shards[index], []multiraft.Command{n.encodeCommand(&SetFeed{Bucket: makeTestKey(0).Bucket, ID: 1}, 0)}})
+		n.apply(testBatch{n.shards[index], []multiraft.Command{n.encodeCommand(&SetFeed{Bucket: makeTestKey(0).Bucket, ID: 1, Owner: testArchiveOwner}, 0)}})
 	}
 	n.waitUntilIdle()
 	b.Cleanup(func() {

@@ -7193,11 +7193,12 @@ func (z *SelfCopyRange) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SetFeed) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, uint64(z.Bucket))
 	o = msgp.AppendUint64(o, z.ID)
 	o = msgp.AppendBool(o, z.IsStopped)
+	o = msgp.AppendString(o, string(z.Owner))
 	o = msgp.AppendUint32(o, uint32(z.DrainedThrough))
 	o = msgp.AppendUint64(o, z.Revision)
 	return
@@ -7241,13 +7242,25 @@ func (z *SetFeed) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		{
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+			var zb0003 string
+			zb0003, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Owner")
+				return
+			}
+			z.Owner = object.UserID(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadUint32Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "DrainedThrough")
 				return
 			}
-			z.DrainedThrough = object.Epoch(zb0003)
+			z.DrainedThrough = object.Epoch(zb0004)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -7274,7 +7287,7 @@ func (z *SetFeed) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SetFeed) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint32Size + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.StringPrefixSize + len(string(z.Owner)) + msgp.Uint32Size + msgp.Uint64Size
 	return
 }
 

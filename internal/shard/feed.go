@@ -77,6 +77,9 @@ func (tx *transaction) appendToFeed(row *recordRow, record *object.Record) error
 		}
 	}
 	entry.Origin, _ = tx.describeCommand()
+	if entry.Owner == target.Owner {
+		entry.Owner = ""
+	}
 	if target.entryCount++; target.entryCount == 1 {
 		tx.feeds.appended = append(tx.feeds.appended, target)
 	}

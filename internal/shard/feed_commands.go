@@ -19,6 +19,7 @@ type SetFeed struct {
 	Bucket    object.BucketID
 	ID        uint64
 	IsStopped bool
+	Owner     object.UserID // Of the bucket.
 	// DrainedThrough and Revision are those of the proposer's configuration.
 	DrainedThrough object.Epoch
 	Revision       uint64
@@ -73,7 +74,7 @@ func (c *SetFeed) apply(tx *transaction) (any, error) {
 	case target != nil && c.ID < target.ID, target == nil && c.IsStopped:
 		return nil, nil
 	case target == nil:
-		target = &openFeed{State: feed.State{Bucket: c.Bucket}}
+		target = &openFeed{State: feed.State{Bucket: c.Bucket, Owner: c.Owner}}
 		tx.feeds.open[c.Bucket] = target
 	}
 	tx.state.observeEpochAndRevision(0, c.Revision)

@@ -84,7 +84,7 @@ func TestFeedDescribesEachKindOfChange(t *testing.T) {
 		f.requireAnswers(a, http.StatusOK, makeRequest(http.MethodDelete, "photos/", "purge=", ""))
 		time.Sleep(5 * time.Second) // The sweep and the collection of tombstones add nothing.
 		page := f.requireEvents(a, "", "put photos/cat client", "edit photos/cat acl client", "edit photos/cat tags client", "delete never-uploaded client", "purge photos/ client")
-		if put := page.Events[0]; put.ETag != strings.Trim(computeETag("meow"), `"`) || *put.Size != 4 || put.Tags["album"] != "pets" || put.Versions != "1.1,1.1,1.1,1.1" || put.Sequencer >= page.Events[4].Sequencer {
+		if put := page.Events[0]; put.ETag != strings.Trim(computeETag("meow"), `"`) || *put.Size != 4 || put.Owner == "" || put.Tags["album"] != "pets" || put.Versions != "1.1,1.1,1.1,1.1" || put.Sequencer >= page.Events[4].Sequencer {
 			t.Errorf("the upload has the event %+v", put)
 		}
 		if filtered := f.readChanges(a, "prefix", "photos/c"); len(filtered.Events) != 4 {

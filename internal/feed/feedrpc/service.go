@@ -102,7 +102,7 @@ func (w *worker) updateFeeds(ctx context.Context) error {
 }
 
 func newStartCommand(configuration *control.Configuration, bucket *control.Bucket) *shard.SetFeed {
-	return &shard.SetFeed{Bucket: bucket.ID, ID: bucket.FeedID, DrainedThrough: configuration.DrainedThrough, Revision: configuration.CatalogRevision}
+	return &shard.SetFeed{Bucket: bucket.ID, ID: bucket.FeedID, Owner: bucket.Owner, DrainedThrough: configuration.DrainedThrough, Revision: configuration.CatalogRevision}
 }
 
 // hasFeedEnded is false for a feed that is newer than configuration, and for one that a replaced control group has yet to merge.

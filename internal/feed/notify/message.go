@@ -89,7 +89,7 @@ func listEventNames(entry *feed.Entry) (names []notification.EventName) {
 	}
 	switch isExpiry := entry.Origin == feed.OriginLifecycle; entry.Kind { //nolint:exhaustive // S3 has no event for the others.
 	case feed.KindPut:
-		selectName(strings.Contains(entry.ETag, "-"), notification.UploadCompleted, notification.ObjectPut)
+		selectName(entry.PartCount > 0, notification.UploadCompleted, notification.ObjectPut)
 	case feed.KindDelete:
 		selectName(isExpiry, notification.ObjectExpired, notification.ObjectDeleted)
 	case feed.KindDeleteMarker:

@@ -1,0 +1,55 @@
+# The change feed
+
+## Problem
+
+A drain changes objects long after their dates, so a consumer that polls `Last-Modified` misses them. It needs [a feed](../docs/change-feed.md) whose cursor works on either cluster,
+although the clusters apply the same changes in different orders, and each may hold changes that the other never sees.
+
+## Design
+
+Each shard appends an entry wherever a record's versions change, in the transaction that stores the record. The entries of one command form one **page**, which is one row.
+
+| Decision | Alternative | Why not |
+|---|---|---|
+| One page per command | One per applied batch, which has fewer rows | Replicas group commands into batches differently, so their rows would differ |
+| An entry has the resulting state | Only the key, and a read at delivery | Every consumer would pay a cold read per event, and a deleted version would have no state |
+| `is_latest` and `current` events are computed on delivery | Stored in the entry | A merge would have to read the key's other versions |
+| An inventory is a starting point of the same request | A separate listing | The consumer would have to join a listing and a cursor without a gap |
+| A push consumer logs its cursor in both clusters, once per second | Carrying it in heartbeats | Heartbeats are not durable, so a restart would need the log anyway |
+
+**A cursor on the other cluster.** A page has two version vectors. *Seen* says through which version of each cluster a consumer at that page has seen everything. For the peer that is its shipped version,
+not the highest merged one, because merges arrive out of order. *Highest* is the maximum of all versions offered so far, superseded ones included. It never falls, so the other cluster finds by binary search
+the first page whose *Highest* exceeds the cursor's *Seen*, and resumes there. The first design also resumed at the position where that cluster had left the cursor's epoch. The vectors already cover that case.
+
+Where the vectors prove nothing, the feed says `reconcile`: after a write-off, in a new incarnation, and for a cursor from before this cluster's feed began.
+
+**Waiting for both clusters** wakes the shard's shipping round, and polls the evidence that `x-amz-replication-status` uses. Shipping the one record directly was rejected:
+the round would send it again, and a later HEAD could say `PENDING` after the write had said `COMPLETED`.
+
+## Measurements
+
+All are from a busy shared machine with seven cores for the run.
+
+`BenchmarkApply -record-count 50000`, with and without `-feed`, on a memory file system. The figures are processor microseconds per change on one replica, in three runs.
+
+| Entry | A user's write | Index, MiB | A merge | Index, MiB |
+|---|---|---|---|---|
+| No feed | 14.4, 15.1, 15.2 | 65 | 10.2, 11.1, 11.5 | 74 |
+| With the ETag as text, and the owner | 18.7, 21.7, 23.2 | 93 | 12.0, 13.2, 13.4 | 96 |
+| With the digest, and without the usual owner | 19.0, 19.8, 20.7 | 85 | 11.8, 12.1, 13.4 | 86 |
+
+`bench steady --nodes 3 --rate 5000`, and `bench failback --nodes 3 --rate 1500 --backlog 300000 --body-size 256 --hot-keys 20000`, with the larger entries. The variants alternated, and other load varied by more than the feed costs.
+
+| | No feed | `--feed` | With one consumer (steady), or two |
+|---|---|---|---|
+| Steady: all servers' processor time per write, µs | 749, 772, 646 | 757, 671, overloaded | 813, 729, overloaded |
+| Steady: from a write to its event, p99, ms | | | 31, 38, 1,114 |
+| Drain, s | 3.6, 8.3, 3.2 | 5.6, 7.6, 3.5 | 5.2, 9.2, 3.3 |
+| Drain: from a merge to its event, p99, s | | | 1.9, 4.3, 1.2 |
+
+With 3 nodes per cluster and no link delay, the median write of 1 KB took 6.4 ms, and 11.2 ms with `both-clusters`. One of 200 KB took 12.6 and 41.1 ms.
+
+## What failed
+
+- *Seen* was first taken from the end of the previous page. That was too old.
+- The simulation's mirror differed from the primary in 4 of about 190 seeds. The feed was right: a lifecycle rule had expired objects between the mirror's last read and the listing. The check now reads on until both agree, on one cluster.

@@ -128,6 +128,7 @@ func TestNotificationsSurviveDeadTargetsAndAFailback(t *testing.T) {
 	require.Value(streams.CreateStream(t.Context(), jetstream.StreamConfig{Name: "events", Subjects: []string{"epochstore.>"}}))
 	cluster.RunCommand("bucket", "set", "photos", "--feed", "on")
 	putObject("earlier.jpg")
+	cluster.WaitUntilDrained() // A new primary repeats the changes that it merged in one command with an undelivered one.
 	require.NoError(t, client.SetBucketNotification(t.Context(), "photos", configuration))
 	if stored := require.Value(client.GetBucketNotification(t.Context(), "photos")).QueueConfigs; len(stored) != 2 || stored[1].Queue != configuration.QueueConfigs[1].Queue || stored[1].Filter.S3Key.FilterRules[0].Value != ".mp4" {
 		t.Errorf("the stored rules are %+v, expected %+v", stored, configuration.QueueConfigs)

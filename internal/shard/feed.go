@@ -68,10 +68,11 @@ func (tx *transaction) appendToFeed(row *recordRow, record *object.Record) error
 		entry = feed.NewEntry(row.key, record)
 	} else {
 		// row.Record may be record itself, and may lack the derived edits and the purges that readers saw.
-		previous, isChanged := &tx.feeds.previous, false
+		previous := &tx.feeds.previous
 		if err := previous.load(tx.getView(), row.key); err != nil || previous.Record.Content.Version != record.Content.Version {
 			return err
 		}
+		var isChanged bool
 		if entry, isChanged = feed.DescribeEdit(row.key, &previous.Record, record); !isChanged {
 			return nil
 		}

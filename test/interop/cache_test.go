@@ -60,7 +60,8 @@ func TestNginxForgetsWhatADrainChanges(t *testing.T) {
 		require.Value(client.PutObject(t.Context(), "photos", key, strings.NewReader(body), int64(len(body)), options))
 	}
 	readCache := func(key string) (answer string, isHit bool) {
-		response := require.Value(http.Get(cacheURL + "/photos/" + key))
+		response, err := http.Get(cacheURL + "/photos/" + key)
+		require.NoError(t, err)
 		defer response.Body.Close()
 		if answer = response.Status; response.StatusCode == http.StatusOK {
 			answer = string(require.Value(io.ReadAll(response.Body)))

@@ -268,7 +268,7 @@ func (d slowNodeDetector) evaluateRound(v *view, site topology.Site) []control.S
 	})
 	for _, node := range nodes {
 		if history := d[node]; !history.isSlow && history.outlierScore == detectionRoundCount {
-			if extended := append(slowNodes, control.SlowNode{Node: node, Symptom: history.symptom}); groups.admitsSlowNodes(extended) {
+			if extended := slices.Concat(slowNodes, []control.SlowNode{{Node: node, Symptom: history.symptom}}); groups.admitsSlowNodes(extended) {
 				slowNodes = extended
 			}
 		}

@@ -197,6 +197,7 @@ func (a *applier) applyBatch(task applyTask) error {
 	if last := task.entries[len(task.entries)-1].proposals; last != nil && !isUserEntry(last) {
 		group, duration := a.replica.group, time.Since(start)
 		group.backgroundApplyTime.Store(int64(duration))
+		group.elastic.observeApplyTime(duration / time.Duration(len(a.commands)))
 		// Each node follows as many shards as its own have followers.
 		group.host.options.Scheduler.ObserveCommandCost(last[len(last)-1].class, duration*time.Duration(len(a.applied.membership.voters))/time.Duration(len(a.commands)))
 	}

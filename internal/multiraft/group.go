@@ -29,12 +29,8 @@ const (
 	pipelineBytes = 512 << 10
 	// maxEntriesInFlight applies to users' entries and to background entries. It is one more than the entryPacer aims at.
 	maxEntriesInFlight = 3
-	// The background commands that follow one entry of users' commands end after backgroundBytesPerMillisecond since the previous
-	// ones, which takes about half of that time to apply. So a shard whose followers answer late commits fewer and larger slices.
-	backgroundBytesPerMillisecond                    = 8 << 10
-	minBackgroundSliceBytes, maxBackgroundSliceBytes = 6 << 10, 64 << 10
-	// maxYieldingCommands bounds the commands of a class that the scheduler has admitted, so that a slowdown takes effect at once.
-	maxYieldingCommands = 16
+	// These bound the background commands that follow one entry of users' commands. Between them, the elasticGate decides.
+	minBackgroundSliceBytes, maxBackgroundSliceBytes = 6 << 10, 128 << 10
 	// maintenanceDivisor limits maintenance to this fraction of the applier's time while users write.
 	maintenanceDivisor = 32
 	// userIdleTicks is the time without a user's command after which background commands fill whole entries.
@@ -69,7 +65,7 @@ type Group struct {
 	backgroundApplyTime atomic.Int64
 	hasUsers            atomic.Bool // As of the latest background entry.
 
-	yieldingSlots [scheduler.ClassCount]chan struct{} // Each has maxYieldingCommands.
+	elastic elasticGate
 
 	outstandingBytes     atomic.Int64
 	outstandingProposals atomic.Int64
@@ -128,16 +124,11 @@ const AnyTerm = 0
 // ErrNotLeader unless the replica leads in term. If ctx ends first, data may still be
 // applied, and must stay unmodified.
 func (g *Group) Commit(ctx context.Context, term uint64, data []byte) (any, error) {
-	if admission := g.host.options.Scheduler; admission.MustYield(ctx) {
-		slots := g.yieldingSlots[scheduler.GetClass(ctx)]
-		if err := wait.AcquireSlot(ctx, slots); err != nil {
-			return nil, err
-		}
-		defer func() { <-slots }()
-		if err := admission.AdmitCommand(ctx); err != nil {
-			return nil, err
-		}
+	release, err := g.elastic.admitCommand(ctx, g.host.options.Scheduler)
+	if err != nil {
+		return nil, err
 	}
+	defer release()
 	type completion struct {
 		result any
 		err    error
@@ -280,13 +271,12 @@ func (g *Group) takeProposals(inFlight entryCounts, isDue bool, tick int) (users
 }
 
 func (g *Group) takeBackgroundSliceLocked(tick int) (slice []proposal) {
-	now := time.Now()
-	byteLimit := int(min(max(now.Sub(g.lastSliceAt).Milliseconds()*backgroundBytesPerMillisecond, minBackgroundSliceBytes), maxBackgroundSliceBytes))
-	g.lastSliceAt = now
+	minBytes, commandLimit := minBackgroundSliceBytes, g.elastic.countSliceCommands(time.Since(g.lastSliceAt))
+	g.lastSliceAt = time.Now()
 	if g.hasUsers.Store(tick-g.lastUserTick <= userIdleTicks); !g.hasUsers.Load() {
-		byteLimit = maxEntryBytes
+		minBytes = maxEntryBytes
 	}
-	for byteCount := 0; g.background.Len() > 0 && byteCount < byteLimit; {
+	for byteCount := 0; g.background.Len() > 0 && (byteCount < minBytes || byteCount < maxBackgroundSliceBytes && len(slice) < commandLimit); {
 		next := g.background.Pop()
 		slice, byteCount = append(slice, next), byteCount+len(next.data)
 	}

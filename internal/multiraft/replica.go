@@ -79,9 +79,7 @@ func openReplica(host *Host, id GroupID, stored *storedReplica) (*replica, error
 	}
 	stored.reconcileWithTable(applied.entry)
 	group := &Group{id: id, host: host, table: table, stateMachine: host.options.NewStateMachine(id)}
-	for class := range group.yieldingSlots {
-		group.yieldingSlots[class] = make(chan struct{}, maxYieldingCommands)
-	}
+	group.elastic.initialize()
 	if err := group.stateMachine.Load(table); err != nil {
 		return nil, fmt.Errorf("load the state machine: %w", err)
 	}

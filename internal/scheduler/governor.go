@@ -69,27 +69,33 @@ func (s *Scheduler) ObserveSyncLatency(latency time.Duration) {
 // GetSlowdowns returns the factors by which elastic work on the processors and on the disks runs below its full speed.
 func (s *Scheduler) GetSlowdowns() (processors, disks float64) {
 	processors = s.writeGovernor.getSlowdown()
-	return processors, max(processors, s.syncGovernor.getSlowdown())
+	disks = max(processors, s.syncGovernor.getSlowdown())
+	if s.isFlushBehind.Load() {
+		processors = maxSlowdown
+	}
+	return processors, disks
 }
 
 // NodeState is what EndInterval needs besides the latencies.
 type NodeState struct {
 	// ProcessorWait is how late the caller's timer ran. It stands for the delay of reads while nobody writes.
 	ProcessorWait time.Duration
-	// IsFlushBehind means that further merges would make every commit wait for the index.
+	// IsFlushBehind means that further merges would soon make every commit wait for the index.
 	IsFlushBehind bool
 }
 
 // EndInterval adjusts the speed of elastic work. The node calls it ten times a second.
 func (s *Scheduler) EndInterval(state NodeState) {
-	s.writeGovernor.endInterval(state)
-	s.syncGovernor.endInterval(NodeState{})
+	s.isFlushBehind.Store(state.IsFlushBehind)
+	s.writeGovernor.endInterval(state.ProcessorWait)
+	s.syncGovernor.endInterval(0)
 }
 
-func (g *governor) endInterval(state NodeState) {
+// endInterval uses idleExcess in place of the excess latency if the interval has no sample.
+func (g *governor) endInterval(idleExcess time.Duration) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	excess := state.ProcessorWait
+	excess := idleExcess
 	if g.sampleCount > 0 {
 		latency := time.Duration(math.Sqrt(g.squareSum/float64(g.sampleCount)) * float64(time.Second))
 		g.updateBaselineLocked(latency)
@@ -100,13 +106,9 @@ func (g *governor) endInterval(state NodeState) {
 	} else {
 		g.tolerance = max(g.tolerance-toleranceFall, 0)
 	}
-	maxHalvingCount := math.Log2(maxSlowdown)
-	switch target := float64(excess) / float64(max(g.getNormalLatencyLocked(), minHalvingDelay)); {
-	case state.IsFlushBehind:
-		g.halvingCount = maxHalvingCount
-	case target > g.halvingCount:
-		g.halvingCount = min(g.halvingCount+(target-g.halvingCount)/riseIntervalCount, maxHalvingCount)
-	default:
+	if target := float64(excess) / float64(max(g.getNormalLatencyLocked(), minHalvingDelay)); target > g.halvingCount {
+		g.halvingCount = min(g.halvingCount+(target-g.halvingCount)/riseIntervalCount, math.Log2(maxSlowdown))
+	} else {
 		g.halvingCount += (target - g.halvingCount) / fallIntervalCount
 	}
 	g.slowdown.Store(math.Float64bits(math.Exp2(g.halvingCount)))

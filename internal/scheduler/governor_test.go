@@ -69,7 +69,12 @@ func TestDelayFromAnotherCauseDoesNotSuppressElasticWorkForever(t *testing.T) {
 func TestElasticWorkSlowsForLateFlushAndForProcessorWait(t *testing.T) {
 	s := New()
 	s.EndInterval(NodeState{IsFlushBehind: true})
-	expectSlowdown(t, "behind a flush", s.writeGovernor.getSlowdown(), maxSlowdown, maxSlowdown)
+	processors, disks := s.GetSlowdowns()
+	expectSlowdown(t, "processors behind a flush", processors, maxSlowdown, maxSlowdown)
+	expectSlowdown(t, "disks behind a flush", disks, 1, 1)
+	s.EndInterval(NodeState{})
+	processors, _ = s.GetSlowdowns()
+	expectSlowdown(t, "processors after the flush", processors, 1, 1)
 	for range 50 {
 		s.EndInterval(NodeState{ProcessorWait: 2 * minHalvingDelay})
 	}

@@ -18,7 +18,8 @@ const (
 // getElasticProcessorCount returns the processors that elastic work may take. The Go runtime has no priorities, so this is
 // what leaves a processor free when a user's request arrives. A slice costs more while something else takes the processors.
 func (s *Scheduler) getElasticProcessorCount() float64 {
-	return maxElasticShare * float64(runtime.GOMAXPROCS(0)) / s.writeGovernor.getSlowdown()
+	slowdown, _ := s.GetSlowdowns()
+	return maxElasticShare * float64(runtime.GOMAXPROCS(0)) / slowdown
 }
 
 // RunSlice runs work, which should compute for about SliceDuration, at the priority of the class of ctx.

@@ -30,6 +30,7 @@ const drainIdleTimeout = 3 * time.Second
 type Scheduler struct {
 	// writeGovernor slows all elastic work, and syncGovernor that of the disks.
 	writeGovernor, syncGovernor governor
+	isFlushBehind               atomic.Bool
 
 	network     *network
 	processors  timeShare

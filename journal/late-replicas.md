@@ -32,4 +32,8 @@ The cost is availability. While a replica is late under load, its shard needs th
 | Setting | Before | After |
 |---|---|---|
 | The slow rack, on 2 x 15 processes at 750 writes/s (one run; the machine was busier during its baseline of 4.8 and 16 ms) | Write p50 35 ms, no mark | p50 2.3 ms, p99 8 ms; all three marked |
+| One of five nodes sends 8 ms late, from 5 s on; three alternating runs on a busy machine, with a baseline of 2 to 3 and 6 to 9 ms | p50 10.0, 10.1, 10.5; p99 18, 19, 30 | p50 2.2, 2.1, 2.6; p99 10, 12, 162 |
+| The same with 15 ms syncs | p50 2.2, 2.2, 2.6; p99 14, 9, 18 | p50 2.3, 2.5, 2.1; p99 14, 20, 14 |
 | One replica with 5 ms syncs, in virtual time | Every write takes 5 ms | No write waits for it after 1.5 s |
+
+The 15 ms syncs gained nothing here: under this load they queue behind each other, which took them past the former 20 ms. The run with 162 ms had a load average of 60, and was not explained.

@@ -67,7 +67,7 @@ func (d *distribution) sendFragments(ctx context.Context, indexes []int) {
 				return hasFallbackCode.Load() && limit > 0 && time.Since(attemptStart) >= limit
 			}
 			senders.Go(func() {
-				disk, err := d.store.sendFragment(ctx, target, id, d.cells[index], d.damagedOffsets[index], d.newSharedCell(target.node, index), mayAbandon, d.admitPiece)
+				disk, err := d.store.sendFragment(ctx, target, id, d.cells[index], d.damagedOffsets[index], d.newSharedCell(target.node, index), mayAbandon, d.beginFragment)
 				results <- sendResult{index, target, disk, err}
 			})
 		}
@@ -117,13 +117,15 @@ func (d *distribution) sendFragments(ctx context.Context, indexes []int) {
 	}
 }
 
-// admitPiece implements PieceAdmitter.
-func (d *distribution) admitPiece(ctx context.Context, node topology.NodeID, byteCount int) (release func(error), err error) {
+// beginFragment implements FragmentAdmitter.
+func (d *distribution) beginFragment(ctx context.Context, node topology.NodeID) (admitPiece PieceAdmitter, end func(), err error) {
 	if d.remote != nil {
-		return d.remote.AdmitPiece(ctx, node, byteCount)
+		return d.remote.BeginFragment(ctx, node)
 	}
-	credit, err := d.store.acquireCredit(ctx, node, byteCount)
-	return credit.Release, err
+	return func(ctx context.Context, byteCount int) (func(error), error) {
+		credit, err := d.store.acquireCredit(ctx, node, byteCount)
+		return credit.Release, err
+	}, func() {}, nil
 }
 
 func getSlack(ctx context.Context, packSize int64) time.Duration {

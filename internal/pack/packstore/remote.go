@@ -16,14 +16,17 @@ import (
 // ErrParityMismatch reports intact fragments that are not the encoding of one pack.
 var ErrParityMismatch = errors.New("the parity fragments do not match the data fragments")
 
-// PieceAdmitter waits until byteCount bytes of a fragment may be sent to node. release is
-// called once, when node has received them or with the error that prevents this.
-type PieceAdmitter func(ctx context.Context, node topology.NodeID, byteCount int) (release func(error), err error)
+// FragmentAdmitter waits until a fragment may be sent to node. end is called once, when no further piece follows.
+type FragmentAdmitter func(ctx context.Context, node topology.NodeID) (admitPiece PieceAdmitter, end func(), err error)
+
+// PieceAdmitter waits until byteCount bytes of a fragment may be sent. release is
+// called once, when its node has received them or with the error that prevents this.
+type PieceAdmitter func(ctx context.Context, byteCount int) (release func(error), err error)
 
 // RemoteDestination describes the other cluster to WriteRemote.
 type RemoteDestination struct {
-	Targets    Targets
-	AdmitPiece PieceAdmitter
+	Targets       Targets
+	BeginFragment FragmentAdmitter
 }
 
 // ListTargets returns the nodes of this cluster that can take a fragment. It fails if they can hold no code.

@@ -35,7 +35,11 @@ var (
 
 // sendFragment writes cell to target and returns the disk on which it is durable.
 // The pieces follow the request without waiting for an answer. The disk's progress extends streamTimeout until mayAbandon returns true.
-func (s *Store) sendFragment(ctx context.Context, target candidate, id pack.FragmentID, cell []byte, damagedOffsets []int64, shared *sharedCell, mayAbandon func() bool, admitPiece PieceAdmitter) (topology.DiskID, error) {
+func (s *Store) sendFragment(ctx context.Context, target candidate, id pack.FragmentID, cell []byte, damagedOffsets []int64, shared *sharedCell, mayAbandon func() bool, beginFragment FragmentAdmitter) (topology.DiskID, error) {
+	admitPiece, endPieces, err := beginFragment(ctx, target.node)
+	if err != nil {
+		return 0, err
+	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	write := writeRequest{
@@ -66,7 +70,7 @@ func (s *Store) sendFragment(ctx context.Context, target candidate, id pack.Frag
 			continue
 		}
 		piece := cell[offset:min(offset+disk.PieceSize, len(cell))]
-		release, err := admitPiece(ctx, target.node, len(piece))
+		release, err := admitPiece(ctx, len(piece))
 		if err != nil {
 			break
 		}
@@ -76,6 +80,7 @@ func (s *Store) sendFragment(ctx context.Context, target candidate, id pack.Frag
 			}
 		}, codec.Encode(&pieceHeader{Stream: write.Stream, Offset: int64(offset)}), piece)
 	}
+	endPieces()
 	for timeout := streamTimeout; ctx.Err() == nil; {
 		select {
 		case reply := <-replies:

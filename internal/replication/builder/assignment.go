@@ -21,6 +21,8 @@ const (
 	durationSampleWeight = 0.5
 	// sampleLifetime is the time after which another replica gets one job, to show its current speed.
 	sampleLifetime = 3 * time.Second
+	// minDuration stands for an unknown duration.
+	minDuration = 100 * time.Millisecond
 	// failureCost is the duration that a failed job counts as.
 	failureCost = time.Minute
 )
@@ -32,9 +34,19 @@ type loadTable struct {
 }
 
 type nodeLoad struct {
-	jobCount  int           // Assigned by this node, and not finished.
-	duration  time.Duration // Of a full pack; zero before the first.
-	sampledAt time.Time
+	jobCount   int           // Assigned by this node, and not finished.
+	duration   time.Duration // Of a full pack; zero before the first.
+	sampledAt  time.Time
+	progressAt time.Time // When a job last ended, or was assigned to the idle node.
+}
+
+// estimateDuration returns the seconds that the node's next job will take at least.
+func (l *nodeLoad) estimateDuration() float64 {
+	duration := max(l.duration, minDuration)
+	if l.jobCount > 0 {
+		duration = max(duration, time.Since(l.progressAt))
+	}
+	return duration.Seconds()
 }
 
 // assignJob adds a job to the one of candidates that should finish it first. self is preferred.
@@ -53,14 +65,19 @@ func (t *loadTable) assignJob(self topology.NodeID, candidates []topology.NodeID
 		if own.duration > 0 && load.jobCount == 0 && time.Since(load.sampledAt) > sampleLifetime {
 			return 0
 		}
-		cost := float64(cmp.Or(load.duration, own.duration, 1)) * (1 + float64(load.jobCount)/maxRunningJobs)
+		cost := load.estimateDuration()
 		if node != self {
 			cost *= helperCostFactor
+		}
+		if node != self || load.duration == 0 { // A duration includes the wait for other jobs, so the count only spreads a burst.
+			cost *= 1 + float64(load.jobCount)/maxRunningJobs
 		}
 		return cost
 	}
 	chosen := slices.MinFunc(candidates, func(x, y topology.NodeID) int { return cmp.Compare(estimateCost(x), estimateCost(y)) })
-	t.loads[chosen].jobCount++
+	if t.loads[chosen].jobCount++; t.loads[chosen].jobCount == 1 {
+		t.loads[chosen].progressAt = time.Now()
+	}
 	return chosen
 }
 
@@ -69,7 +86,7 @@ func (t *loadTable) endJob(node topology.NodeID, duration time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	load := t.loads[node]
-	if load.jobCount--; duration == 0 {
+	if load.jobCount, load.progressAt = load.jobCount-1, time.Now(); duration == 0 {
 		return
 	}
 	if time.Since(load.sampledAt) > sampleLifetime {

@@ -68,9 +68,8 @@ type Service struct {
 	meter    LinkMeter
 	loads    loadTable
 	jobSlots chan struct{}
-	// nodeLinks maps each topology.NodeID of the other cluster to its *scheduler.Link, so that a slow node holds no other's credits.
-	nodeLinks sync.Map
-	// probeLink replaces them until the link is known to be ample. Their smallest windows together would flood a slow one.
+	paths    sync.Map // From topology.NodeID to *nodePath.
+	// probeLink replaces the links of paths until the link is known to be ample. Their smallest windows together would flood a slow one.
 	probeLink  *scheduler.Link
 	builtCount atomic.Uint64
 
@@ -209,29 +208,44 @@ func (s *Service) sendFragments(ctx context.Context, requested *job, data []byte
 			}
 		}
 	})
-	admitPiece := func(ctx context.Context, node topology.NodeID, byteCount int) (func(error), error) {
-		defer sentBytes.Add(int64(byteCount))
-		return s.admitPiece(ctx, node, byteCount)
+	beginFragment := func(ctx context.Context, node topology.NodeID) (packstore.PieceAdmitter, func(), error) {
+		path := s.getPath(node)
+		admitPiece := func(ctx context.Context, byteCount int) (func(error), error) {
+			defer sentBytes.Add(int64(byteCount))
+			return s.admitPiece(ctx, path, byteCount)
+		}
+		return admitPiece, func() { <-path.turn }, wait.AcquireSlot(ctx, path.turn)
 	}
 	id := shard.MakePackID(requested.Shard, requested.Reservation.Number)
-	layout, err := s.options.Packs.WriteRemote(ctx, id, data, &packstore.RemoteDestination{Targets: requested.Reservation.Targets, AdmitPiece: admitPiece})
+	layout, err := s.options.Packs.WriteRemote(ctx, id, data, &packstore.RemoteDestination{Targets: requested.Reservation.Targets, BeginFragment: beginFragment})
 	if err != nil && ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}
 	return layout, err
 }
 
-// admitPiece implements packstore.PieceAdmitter.
-func (s *Service) admitPiece(ctx context.Context, node topology.NodeID, byteCount int) (release func(error), err error) {
+// nodePath leads to one node of the other cluster.
+type nodePath struct {
+	node topology.NodeID
+	link *scheduler.Link // Of this path alone, so that a slow node holds no other's credits.
+	// turn is held while a fragment is sent. Packs that shared the path would all finish as late as the last.
+	turn chan struct{}
+}
+
+func (s *Service) getPath(node topology.NodeID) *nodePath {
+	path, found := s.paths.Load(node)
+	if !found {
+		path, _ = s.paths.LoadOrStore(node, &nodePath{node: node, link: s.options.Scheduler.NewLink(), turn: make(chan struct{}, 1)})
+	}
+	return path.(*nodePath)
+}
+
+func (s *Service) admitPiece(ctx context.Context, path *nodePath, byteCount int) (release func(error), err error) {
 	link := s.probeLink
 	if s.meter.GetState() == LinkAmple {
-		nodeLink, found := s.nodeLinks.Load(node)
-		if !found {
-			nodeLink, _ = s.nodeLinks.LoadOrStore(node, s.options.Scheduler.NewLink())
-		}
-		link = nodeLink.(*scheduler.Link)
+		link = path.link
 	}
-	transfer, err := s.meter.beginTransfer(ctx, link, node, scheduler.TrafficOtherBodies, int64(byteCount))
+	transfer, err := s.meter.beginTransfer(ctx, link, path.node, scheduler.TrafficOtherBodies, int64(byteCount))
 	if err != nil {
 		return nil, err
 	}

@@ -54,6 +54,7 @@ type harness struct {
 
 	// These apply to the requests that cluster a sends to b.
 	linkRate      *rate.Limiter
+	nodeLinkRates map[topology.NodeID]*rate.Limiter // By sender.
 	linkByteCount atomic.Int64
 	limitsReplies atomic.Bool // They also apply to the replies that a sends to b.
 
@@ -82,11 +83,15 @@ func listReplicas(site topology.Site) (ids []topology.NodeID) {
 func runHarness(t *testing.T, test func(*harness)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		h := &harness{t: t, clients: map[topology.Site]*shardrpc.Router{}, linkRate: rate.NewLimiter(rate.Inf, packetSize)}
+		h := &harness{t: t, clients: map[topology.Site]*shardrpc.Router{}, linkRate: rate.NewLimiter(rate.Inf, packetSize), nodeLinkRates: map[topology.NodeID]*rate.Limiter{}}
 		configuration := &control.Configuration{Epoch: 1, ClusterVersion: release.MaxClusterVersion, ShardCount: 1, Catalog: control.NewCatalog(), Clusters: map[topology.Site]*control.Cluster{}}
 		var ids []topology.NodeID
 		for _, site := range topology.Clusters {
 			configuration.Clusters[site] = &control.Cluster{Placement: [][]topology.NodeID{listReplicas(site)}}
+			for _, id := range listReplicas(site) {
+				configuration.Nodes = append(configuration.Nodes, topology.Node{ID: id})
+				h.nodeLinkRates[id] = rate.NewLimiter(rate.Inf, packetSize)
+			}
 			ids = append(append(ids, listReplicas(site)...), topology.NewNodeID(site, replicaCount))
 		}
 		h.configuration.Store(configuration)
@@ -158,7 +163,7 @@ func (h *harness) newTransport(id topology.NodeID) *transport.Transport {
 	options.Dial = func(ctx context.Context, node topology.Node) (net.Conn, error) {
 		dialed, err := dial(ctx, node)
 		if err == nil && id.GetSite() == clusterA && node.ID.GetSite() == clusterB {
-			return linkConnection{dialed, h}, nil
+			return linkConnection{dialed, h, h.nodeLinkRates[id]}, nil
 		}
 		return dialed, err
 	}
@@ -174,11 +179,13 @@ func (h *harness) newTransport(id topology.NodeID) *transport.Transport {
 // linkConnection counts its writes and limits their rate.
 type linkConnection struct {
 	net.Conn
-	harness *harness
+	harness  *harness
+	nodeRate *rate.Limiter
 }
 
 func (c linkConnection) Write(data []byte) (int, error) {
 	for packet := range slices.Chunk(data, packetSize) {
+		time.Sleep(c.nodeRate.ReserveN(time.Now(), len(packet)).Delay())
 		time.Sleep(c.harness.linkRate.ReserveN(time.Now(), len(packet)).Delay())
 		if _, err := c.Conn.Write(packet); err != nil {
 			return 0, err

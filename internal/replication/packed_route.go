@@ -108,7 +108,7 @@ func (w *worker) packBodies(ctx context.Context, objects []shard.DirtyObject) (*
 	if err := w.offerPacks.byteWindow.Acquire(ctx, byteCount); err != nil {
 		return nil, err
 	}
-	packed.share = w.offerPacks.AddBodies(ctx, locators...)
+	packed.share = w.offerPacks.AddBodies(w.applyDrainFloor(ctx, len(locators), int(byteCount)), locators...)
 	packed.release = func() {
 		packed.share.Release()
 		w.offerPacks.byteWindow.Release(byteCount)
@@ -129,7 +129,7 @@ func (p *packedBodies) waitForPack(ctx context.Context) (isComplete bool, _ erro
 
 // shipPackedBody is the rest of shipInlineBody on the packed route.
 func (w *worker) shipPackedBody(ctx context.Context, s *shipment, offered *object.Record) (*object.Record, shard.Outcome, error) {
-	share := w.contentPacks.AddBodies(ctx, shard.LocateInlineBody(s.key, &offered.Content))
+	share := w.contentPacks.AddBodies(w.applyDrainFloor(ctx, 1, int(offered.Content.Size)), shard.LocateInlineBody(s.key, &offered.Content))
 	defer share.Release()
 	extents, err := share.WaitForExtents(ctx)
 	if err != nil {
@@ -154,7 +154,7 @@ func (w *worker) shipPackedChunk(ctx context.Context, s *shipment, record *objec
 	if err != nil {
 		return fmt.Errorf("%w: %w", errBodyUnreadable, err)
 	}
-	share := w.contentPacks.AddBodies(ctx, locator)
+	share := w.contentPacks.AddBodies(w.applyDrainFloor(ctx, 1, int(chunk.size)), locator)
 	defer share.Release()
 	extents, err := share.WaitForExtents(ctx)
 	if err != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/release"
+	"github.com/epochstore/epochstore/internal/replication/linkshare"
 	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
@@ -36,7 +37,8 @@ type request struct {
 	lane      transport.Lane // Zero selects the connection of the offer pipeline.
 	// transfer, if not nil, holds the request's credits of the link. callPeer closes it.
 	transfer       *scheduler.Transfer
-	hasPlaceholder bool // See header.HasPlaceholder.
+	forwarder      *linkshare.Permit // In place of transfer, it sends the request through another node.
+	hasPlaceholder bool              // See header.HasPlaceholder.
 }
 
 // callPeer sends r in the class of ctx, and returns the reply.
@@ -48,11 +50,14 @@ func (w *worker) callPeer(ctx context.Context, r request) (reply []byte, err err
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	address := shardrpc.Address{Cluster: w.cluster.GetPeer(), Shard: w.ID}
-	if parts := append([][]byte{codec.Encode(&sent)}, r.payload...); r.transfer == nil {
-		reply, err = w.options.Router.Call(ctx, address, lane, r.method, parts...)
-	} else {
+	switch parts := append([][]byte{codec.Encode(&sent)}, r.payload...); {
+	case r.forwarder != nil:
+		reply, err = r.forwarder.Forward(ctx, address, r.method, parts...)
+	case r.transfer != nil:
 		reply, err = w.options.Router.CallPaced(ctx, address, lane, r.method, r.transfer, parts...)
 		r.transfer.Close()
+	default:
+		reply, err = w.options.Router.Call(ctx, address, lane, r.method, parts...)
 	}
 	if err != nil {
 		if ctx.Err() == nil && (errors.Is(err, shardrpc.ErrUnavailable) || errors.Is(err, shardrpc.ErrOutcomeUnknown)) {

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
 )
@@ -23,7 +25,7 @@ func (l replyListener) Accept() (net.Conn, error) {
 	if err != nil || accepted.RemoteAddr().String()[:1] != clusterB.String() {
 		return accepted, err
 	}
-	return replyConnection{linkConnection{Conn: accepted, harness: l.harness}}, nil
+	return replyConnection{linkConnection{Conn: accepted, harness: l.harness, nodeRate: rate.NewLimiter(rate.Inf, 0)}}, nil
 }
 
 func (c replyConnection) Write(data []byte) (int, error) {

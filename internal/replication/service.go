@@ -14,6 +14,7 @@ package replication
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,7 +29,9 @@ import (
 	"github.com/epochstore/epochstore/internal/pack"
 	"github.com/epochstore/epochstore/internal/pack/packstore"
 	"github.com/epochstore/epochstore/internal/pack/packwriter"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/replication/builder"
+	"github.com/epochstore/epochstore/internal/replication/linkshare"
 	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -63,6 +66,7 @@ type Service struct {
 	cluster    topology.Site
 	link       *scheduler.Link
 	builder    *builder.Service
+	linkShare  *linkshare.Service
 	drainFloor *rate.Limiter // Received offers that are merged however busy the node is.
 	retrySlots chan struct{} // One element per deferred entry that awaits a retry.
 	peers      *peerMonitor
@@ -87,6 +91,10 @@ func Start(options Options) *Service {
 	}
 	s.builder = builder.Start(builder.Options{
 		Transport: options.Transport, Host: options.Host, Scheduler: options.Scheduler, Packs: options.Packs, GetConfiguration: options.GetConfiguration,
+	})
+	s.linkShare = linkshare.Start(linkshare.Options{
+		Transport: options.Transport, Router: options.Router, Link: s.link, Meter: s.builder.GetLinkMeter(),
+		ShardCount: options.GetConfiguration().ShardCount, ListHelpers: s.listLinkHelpers,
 	})
 	s.context, s.cancel = context.WithCancel(context.Background())
 	// A worker serves one term, one control group and one incarnation of the peer, so none of its memory can be outdated.
@@ -113,6 +121,15 @@ func Start(options Options) *Service {
 	return s
 }
 
+// listLinkHelpers returns the other nodes of a standby. On a primary, forwarded bodies would compete with users' requests.
+func (s *Service) listLinkHelpers() []topology.NodeID {
+	configuration := s.options.GetConfiguration()
+	if configuration.GetPrimary() == s.cluster || configuration.ClusterVersion < release.VersionSettledKeys {
+		return nil
+	}
+	return slices.DeleteFunc(configuration.ListNodeIDs(s.cluster), func(node topology.NodeID) bool { return node == s.options.Transport.GetSelf() })
+}
+
 // startGoroutine runs function on a goroutine that Close waits for. It reports false after Close.
 func (s *Service) startGoroutine(function func()) bool {
 	s.mutex.RLock()
@@ -131,6 +148,7 @@ func (s *Service) Close() {
 	s.mutex.Unlock()
 	s.runner.Close()
 	s.builder.Close()
+	s.linkShare.Close()
 	s.goroutines.Wait()
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/epochstore/epochstore/internal/base/freelist"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/replication/linkshare"
 	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -138,10 +139,16 @@ func (w *worker) beginContent(ctx context.Context, s *shipment, record *object.R
 	switch err = w.confirmNeed(ctx, s, record); {
 	case err != nil:
 	case !permit.isPacked: // On the packed route, the builder waits for the link.
-		var transfer *scheduler.Transfer
-		transfer, err = w.acquireLink(ctx, s, record, byteCount)
-		permit.request, permit.end = request{lane: transport.LaneBackground, transfer: transfer}, func() {
-			transfer.Close()
+		var admitted *linkshare.Permit
+		if admitted, err = w.acquireLink(ctx, s, record, byteCount); err != nil {
+			break
+		}
+		if admitted.Transfer == nil { // The window covers this node's share of the link only.
+			releaseWindow()
+			return contentPermit{request: request{forwarder: admitted}, end: admitted.Close}, nil
+		}
+		permit.request, permit.end = request{lane: transport.LaneBackground, transfer: admitted.Transfer}, func() {
+			admitted.Close()
 			releaseWindow()
 		}
 	case w.isSuperseded(s, record):
@@ -181,7 +188,7 @@ func (w *worker) confirmNeed(ctx context.Context, s *shipment, record *object.Re
 	return nil
 }
 
-func (w *worker) acquireLink(ctx context.Context, s *shipment, record *object.Record, byteCount int64) (*scheduler.Transfer, error) {
+func (w *worker) acquireLink(ctx context.Context, s *shipment, record *object.Record, byteCount int64) (*linkshare.Permit, error) {
 	transfer, err := w.waitForLink(ctx, s, record, byteCount)
 	// A round trip would now leave the link idle, but the peer's writes also replicate to this shard.
 	if err == nil && w.isSuperseded(s, record) {
@@ -193,7 +200,7 @@ func (w *worker) acquireLink(ctx context.Context, s *shipment, record *object.Re
 
 // waitForLink is BeginTransfer, except that it fails with errContentObsolete if record is superseded during the wait.
 // Otherwise obsolete content would use up the share of its traffic, which is small while other traffic fills the link.
-func (w *worker) waitForLink(ctx context.Context, s *shipment, record *object.Record, byteCount int64) (*scheduler.Transfer, error) {
+func (w *worker) waitForLink(ctx context.Context, s *shipment, record *object.Record, byteCount int64) (*linkshare.Permit, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	var mutex sync.Mutex // No check outlasts the wait.
 	defer func() {
@@ -211,7 +218,7 @@ func (w *worker) waitForLink(ctx context.Context, s *shipment, record *object.Re
 	_, stopWatch := w.Shard.WatchContent(s.key, record.Content.Version, func() { time.AfterFunc(replacementCheckDelay, cancelIfSuperseded) })
 	defer stopWatch()
 	cancelIfSuperseded()
-	transfer, err := w.builder.GetLinkMeter().BeginTransfer(ctx, w.link, s.getTraffic(), byteCount)
+	transfer, err := w.linkShare.BeginTransfer(ctx, s.getTraffic(), byteCount)
 	if err != nil {
 		return nil, cmp.Or(context.Cause(ctx), err)
 	}

@@ -240,7 +240,7 @@ func (w *worker) readNextUnit(ctx context.Context, e *unitExchange, merge *shard
 // beginUnitTransfer is readNextUnit followed by a wait for the link, unless r has credits already.
 // An object has one such wait at a time, so the answer to a unit can spare its other shipments their offers.
 func (w *worker) beginUnitTransfer(ctx context.Context, r *request, e *unitExchange, merge *shard.Merge) (bodies [][]byte, err error) {
-	if r.transfer != nil { // The holder of offerLock may be waiting for these credits.
+	if r.transfer != nil || r.forwarder != nil { // The holder of offerLock may be waiting for these credits.
 		return w.readNextUnit(ctx, e, merge)
 	}
 	lock := e.shipment.throttle.offerLock
@@ -258,7 +258,7 @@ func (w *worker) beginUnitTransfer(ctx context.Context, r *request, e *unitExcha
 // can name the merged current one and the targets of key edits. If due must wait for another version, it promotes that one to the front of s.priority.
 func (w *worker) offerUnit(ctx context.Context, r request, s *shipment, due shard.Offer, body []byte) ([]shard.Outcome, error) {
 	exchange := unitExchange{shipment: s, due: due, dueBody: body}
-	for query := &exchange.query; ; r.transfer = nil {
+	for query := &exchange.query; ; r.transfer, r.forwarder = nil, nil {
 		var merge shard.Merge
 		bodies, err := w.beginUnitTransfer(ctx, &r, &exchange, &merge)
 		if err != nil {

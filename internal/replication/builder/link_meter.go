@@ -45,8 +45,10 @@ type LinkMeter struct {
 	busyTime               time.Duration
 	byteCount              int64
 
-	state      LinkState
-	measuredAt time.Time
+	state        LinkState
+	rate         float64
+	previousRate float64
+	measuredAt   time.Time
 }
 
 // GetState returns the result of the last period.
@@ -57,6 +59,20 @@ func (m *LinkMeter) GetState() LinkState {
 		return LinkUnmeasured
 	}
 	return m.state
+}
+
+// GetRate returns the bytes per second of the slower of the last two periods. A body counts whole when it begins, so one period can mislead.
+func (m *LinkMeter) GetRate() float64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return min(m.rate, m.previousRate)
+}
+
+// HasWaitingBodies reports whether any body or fragment waits for the link.
+func (m *LinkMeter) HasWaitingBodies() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return len(m.waitingCounts) > 0
 }
 
 // BeginTransfer is link.BeginTransfer for plain bodies.
@@ -99,9 +115,10 @@ func (m *LinkMeter) advanceLocked() {
 	if elapsed < meterPeriod && m.byteCount < ampleRate {
 		return
 	}
+	m.previousRate, m.rate = m.rate, float64(m.byteCount)/elapsed.Seconds()
 	isBusy := m.busyTime.Seconds() >= minBusyShare*elapsed.Seconds()
 	switch {
-	case isBusy && float64(m.byteCount) < ampleRate*elapsed.Seconds():
+	case isBusy && m.rate < ampleRate:
 		m.state, m.measuredAt = LinkScarce, now
 	case m.byteCount >= minAmpleBytes && elapsed < stateLifetime:
 		m.state, m.measuredAt = LinkAmple, now

@@ -218,3 +218,22 @@ func TestBodiesOfAbandonedPacksShipInOrder(t *testing.T) {
 		h.requireConvergence()
 	})
 }
+
+func TestStallingReceiversAreNoScarceLink(t *testing.T) {
+	runHarness(t, func(h *harness) {
+		h.startDrain(func() { h.uploadObjects("thumbnail", 4*bodiesPerPack, maxAttachedBodySize) })
+		for step := 0; h.getBacklog(clusterA) > 0 && step < int(waitTimeout/linkRoundTrip); step++ {
+			for index, receiver := range listReplicas(clusterB) {
+				for _, sender := range listReplicas(clusterA) {
+					stall := []time.Duration{0, 0, 0, 0, 0, 3 * linkRoundTrip}[(step+2*index)%6]
+					h.network.SetDelay(receiver, sender, linkRoundTrip/2+stall)
+				}
+			}
+			time.Sleep(linkRoundTrip)
+		}
+		h.requireConvergence()
+		if _, receiverCount := h.countPacks(clusterB); receiverCount > 0 {
+			t.Errorf("b has built %d packs, expected none", receiverCount)
+		}
+	})
+}

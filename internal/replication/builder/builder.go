@@ -22,6 +22,7 @@ import (
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/pack"
+	"github.com/epochstore/epochstore/internal/pack/disk"
 	"github.com/epochstore/epochstore/internal/pack/packstore"
 	"github.com/epochstore/epochstore/internal/pack/packwriter"
 	"github.com/epochstore/epochstore/internal/scheduler"
@@ -249,6 +250,11 @@ func (s *Service) admitPiece(ctx context.Context, path *nodePath, byteCount int)
 	if err != nil {
 		return nil, err
 	}
-	_, release, err = transfer.AdmitPiece(ctx, byteCount) // A piece of a fragment is too small to be divided.
-	return release, err
+	_, releaseCredit, err := transfer.AdmitPiece(ctx, byteCount) // A piece of a fragment is too small to be divided.
+	start := time.Now()
+	return func(err error) {
+		if releaseCredit(err); err == nil && byteCount == disk.PieceSize {
+			s.meter.observeRoundTrip(time.Since(start))
+		}
+	}, err
 }

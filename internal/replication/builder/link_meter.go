@@ -1,6 +1,7 @@
 package builder
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -31,6 +32,9 @@ const (
 	ampleRate = 40 << 20
 	// minAmpleBytes is the traffic in a period from which an idle link is evidence.
 	minAmpleBytes = 4 << 20
+	// A full link delays every piece of a fragment, and a stalling receiver only some. So a link is not the limit
+	// if minUnqueuedShare of at least minPieceCount pieces return within unqueuedFactor times the shortest round trip.
+	minUnqueuedShare, minPieceCount, unqueuedFactor = 0.25, 32, 1.1
 	// minWaitingNodeCount is the number of nodes whose fragments must wait at once. Fewer may be slow themselves.
 	minWaitingNodeCount = 3
 )
@@ -44,6 +48,8 @@ type LinkMeter struct {
 	periodStart, updatedAt time.Time
 	busyTime               time.Duration
 	byteCount              int64
+	roundTrips             []time.Duration // Of the period's pieces of fragments.
+	shortestRoundTrip      time.Duration
 
 	state        LinkState
 	rate         float64
@@ -102,6 +108,22 @@ func (m *LinkMeter) recordChange(node topology.NodeID, waitingChange int, admitt
 	m.byteCount += admittedBytes
 }
 
+func (m *LinkMeter) observeRoundTrip(roundTrip time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.roundTrips, m.shortestRoundTrip = append(m.roundTrips, roundTrip), min(cmp.Or(m.shortestRoundTrip, roundTrip), roundTrip)
+}
+
+func (m *LinkMeter) hasUnqueuedPiecesLocked() bool {
+	unqueuedCount := 0
+	for _, roundTrip := range m.roundTrips {
+		if float64(roundTrip) <= unqueuedFactor*float64(m.shortestRoundTrip) {
+			unqueuedCount++
+		}
+	}
+	return len(m.roundTrips) >= minPieceCount && float64(unqueuedCount) >= minUnqueuedShare*float64(len(m.roundTrips))
+}
+
 // advanceLocked accounts for the time since its last call, and evaluates a period that has ended.
 func (m *LinkMeter) advanceLocked() {
 	now := time.Now()
@@ -118,10 +140,12 @@ func (m *LinkMeter) advanceLocked() {
 	m.previousRate, m.rate = m.rate, float64(m.byteCount)/elapsed.Seconds()
 	isBusy := m.busyTime.Seconds() >= minBusyShare*elapsed.Seconds()
 	switch {
+	case m.hasUnqueuedPiecesLocked():
+		m.state, m.measuredAt = LinkAmple, now
 	case isBusy && m.rate < ampleRate:
 		m.state, m.measuredAt = LinkScarce, now
 	case m.byteCount >= minAmpleBytes && elapsed < stateLifetime:
 		m.state, m.measuredAt = LinkAmple, now
 	}
-	m.periodStart, m.busyTime, m.byteCount = now, 0, 0
+	m.periodStart, m.busyTime, m.byteCount, m.roundTrips = now, 0, 0, m.roundTrips[:0]
 }

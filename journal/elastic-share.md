@@ -51,8 +51,9 @@ So a delay that lasts at a slowdown above 4, which is the former share, now coun
 ## What failed
 
 - **The median duration as the cost of a disk operation.** Cached reads of 0.1 ms outnumbered writes of 17 ms, so nothing was paced. Each operation is now charged its own time.
-- **Sizing a slice of the log by bytes, and pausing for a late flush with the old limit.** On separate machines the deletes of the first second then filled the memtables, and a write's mean apply stage was 40 to 90 ms for a second,
+- **Sizing a slice of the log by bytes, and pausing for a late flush with the old limit.** On separate machines the deletes of the first second then outran the flush, and a write's mean apply stage was 40 to 90 ms for a second,
   against 6 with the fixed share. Commits now stall at six times the flush size, not three, merges pause at twice, and elastic commands get half of an applier's time.
+  With 2 x 3 oversubscribed processes, that took the apply stage's p99 in its worst second from 371 to 185 ms, and write p99 from 173 to 103 (one run each, without a stall). It has not run on separate machines.
 - **Shrinking a window only when the shortest recent round trip is long.** In a model with both ends stalled half of the time, a link carried 121 MB/s in place of 69, and a peer 44 in place of 35.
   But behind a router that queues fairly, small messages never wait, so the window would never shrink. It was left out.
 - A wrong guess: that a slower drain would restore the latency on a full machine. [An earlier entry](processor-contention.md) had made the same guess.

@@ -62,7 +62,7 @@ func (e *elasticGate) admitCommand(ctx context.Context, admission *scheduler.Sch
 }
 
 // countSliceCommands returns the number of commands in a slice that starts elapsed after the previous one.
-// So a shard whose followers answer late commits fewer and larger slices.
+// So a shard whose followers answer late commits fewer and larger slices. The first merges follow cheap commands, so each counts as a whole SliceDuration.
 func (e *elasticGate) countSliceCommands(elapsed time.Duration) int {
-	return int(min(elapsed/elasticApplyDivisor, maxSliceApplyTime) / max(time.Duration(e.applyTime.Load()), time.Microsecond))
+	return int(min(elapsed/elasticApplyDivisor, maxSliceApplyTime) / max(time.Duration(e.applyTime.Load()), scheduler.SliceDuration))
 }

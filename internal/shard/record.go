@@ -37,7 +37,9 @@ type recordRow struct {
 // the prefix tombstones that cover key into Record, even if the row does not exist.
 func (r *recordRow) load(source view, key object.Key) error {
 	covering, err := source.findCoveringVersion(key)
-	if err == nil {
+	if err == nil && source.isKnownAbsent(key) {
+		err = r.loadStored(noRows{}, key)
+	} else if err == nil {
 		err = r.loadStored(source.rows, key)
 	}
 	if err == nil && !r.exists && source.state.prefixes.UnsweptCount == 0 && key.GetNamespace() != object.NamespaceParts {

@@ -100,6 +100,7 @@ func (s *Shard) Load(table *rowstore.Table) error {
 // Apply runs committed commands, writing their effects to batch.
 func (s *Shard) Apply(batch *rowstore.Batch, commands []multiraft.Command) error {
 	tx := transaction{Shard: s, batch: batch}
+	defer func() { s.buffers.versions.key = object.Key{} }()
 	for index := range commands {
 		entry := &commands[index]
 		command, bodies, err := s.buffers.commands.decode(entry.Data)

@@ -39,7 +39,7 @@ type buffers struct {
 	row         recordRow
 	replacement storedRecord
 	comparison  []byte
-	summaryKey  []byte
+	versions    versionCache
 	usage       usageChanges
 	keyChanges  keyChanges   // Of the unit that is being merged.
 	editCache   keyEditCache // Of that unit.
@@ -55,14 +55,17 @@ type rowReader interface {
 
 // view is a shard's rows, with a state that is not newer than they are.
 type view struct {
-	rows      rowReader
-	state     *state
-	editCache *keyEditCache // May be nil.
+	rows         rowReader
+	state        *state
+	editCache    *keyEditCache // May be nil.
+	versionCache *versionCache // Nil outside a transaction.
 }
 
 func (s *Shard) getView() view { return view{rows: s.table.Load(), state: s.published.Load()} }
 
-func (tx *transaction) getView() view { return view{rows: tx.batch, state: &tx.state} }
+func (tx *transaction) getView() view {
+	return view{rows: tx.batch, state: &tx.state, versionCache: &tx.buffers.versions}
+}
 
 // getValue decodes the row at key into value, and reports whether it exists.
 func getValue(reader rowReader, key []byte, value msgp.Unmarshaler) (bool, error) {

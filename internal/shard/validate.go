@@ -20,16 +20,20 @@ var validationDecoders = sync.Pool{New: func() any { return new(commandDecoder) 
 // ValidateCommand returns an error unless every replica can apply data under the given cluster
 // version. It must precede each proposal, because a replica cannot skip a committed command.
 func ValidateCommand(data []byte, version release.ClusterVersion) error {
-	return validateCommand(data, version, func(object.Key) {})
+	return validateCommand(data, version, func(*Write) {})
 }
 
 // PrepareCommand is ValidateCommand that also starts to read the record of a Write. That read then overlaps
 // the command's replication, and the apply loop, in which all writes of the shard wait, finds it in the page cache.
 func (s *Shard) PrepareCommand(data []byte, version release.ClusterVersion) error {
-	return validateCommand(data, version, func(key object.Key) { s.table.Load().StartRead(makeRecordKey(key)) })
+	return validateCommand(data, version, func(write *Write) {
+		if s.table.Load().StartRead(makeRecordKey(write.Key)); write.Versioning != VersioningOff {
+			s.table.Load().StartRead(makeSummaryKey(write.Key))
+		}
+	})
 }
 
-func validateCommand(data []byte, version release.ClusterVersion, observeWrite func(object.Key)) error {
+func validateCommand(data []byte, version release.ClusterVersion, observeWrite func(*Write)) error {
 	decoder := validationDecoders.Get().(*commandDecoder)
 	defer validationDecoders.Put(decoder)
 	command, bodies, err := decoder.decode(data)
@@ -37,7 +41,7 @@ func validateCommand(data []byte, version release.ClusterVersion, observeWrite f
 		return err
 	}
 	if write, isWrite := command.(*Write); isWrite {
-		observeWrite(write.Key)
+		observeWrite(write)
 	}
 	if validated, ok := command.(validatedCommand); ok {
 		if err := validated.validate(int64(len(bodies))); err != nil {

@@ -78,9 +78,12 @@ func (s *Shard) loadCurrentVersion(source cursorSource, row *recordRow, key obje
 // loadNullIfCurrent replaces row, a result of loadHighestNamedVersion, by that of the null version unless it is above that.
 func (v view) loadNullIfCurrent(row *recordRow, key object.Key) error {
 	if !row.Record.IsVisible() {
-		return row.load(v, key)
+		err := row.load(v, key)
+		v.versionCache.recordNullRow(key, row.exists || err != nil)
+		return err
 	}
 	if _, found, err := v.rows.Get(makeRecordKey(key)); !found {
+		v.versionCache.recordNullRow(key, err != nil)
 		return err
 	}
 	var null recordRow
@@ -94,21 +97,14 @@ func (v view) loadNullIfCurrent(row *recordRow, key object.Key) error {
 // loadHead is loadHighestNamedVersion with point lookups only. It reports false after an error, if
 // there are no summaries yet, or if the head is under a prefix tombstone that awaits its sweep.
 func (v view) loadHead(row *recordRow, key object.Key) (isLoaded bool, err error) {
-	if !v.state.hasSummaries() {
-		return false, nil
-	}
 	var summary versionSummary
 	row.Record.Content.Version = object.Version{}
-	row.rowKey = appendObjectKey(slices.Grow(row.rowKey[:0], maxVersionRowKeyOverhead+len(key.Name)), prefixVersionSummary, key)
-	if err := summary.loadRow(v.rows, row.rowKey); err != nil || !summary.hasHead() {
-		return err == nil, err
+	if isKnown, err := v.loadSummary(key, &summary); !isKnown || !summary.hasHead() {
+		return isKnown, err
 	}
 	err = row.load(v, key.MakeVersionKey(summary.head))
 	return err == nil && row.Record.IsVisible(), err
 }
-
-// maxVersionRowKeyOverhead is the length of a version's row key without the object's name, unless that has a zero byte.
-const maxVersionRowKeyOverhead = objectKeyHeaderSize + 2 + 48
 
 // loadHighestNamedVersion leaves row.Record invisible if the object has no visible version except the null version.
 func (s *Shard) loadHighestNamedVersion(source cursorSource, row *recordRow, key object.Key) error {

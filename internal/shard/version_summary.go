@@ -24,9 +24,10 @@ const maxRecentRowCount = 4
 // versionSummary describes the rows of one object in object.NamespaceVersions. CheckCounters verifies its invariants.
 type versionSummary struct {
 	// head is a row that is stored as visible, or zero. Every row above it is a tombstone, or is covered by a prefix tombstone.
-	head     object.VersionID
-	highest  object.VersionID // No row is above it.
-	rowCount uint64           // Tombstones included. The summary is deleted with the last row.
+	head       object.VersionID
+	highest    object.VersionID // No row is above it.
+	rowCount   uint64           // Tombstones included. The summary is deleted with the last row.
+	latestDate int64            // In Unix milliseconds. See getLatestDate; no row has a later one.
 	// recent[:recentCount] are rows with their latest versions. No other row has a register above latestOfOthers.
 	latestOfOthers object.Version
 	recentCount    int
@@ -52,6 +53,10 @@ func (s *versionSummary) removeRecent(id object.VersionID) {
 	s.recentCount = len(slices.DeleteFunc(s.listRecent(), func(row summarizedRow) bool { return row.id == id }))
 }
 
+func getLatestDate(record *object.Record) int64 {
+	return max(record.Headers.ModifiedAt, record.GetDate().GetLatest())
+}
+
 // recordWrite accounts for record, which is stored in the row of version id. It never lowers the head.
 func (s *versionSummary) recordWrite(id object.VersionID, record *object.Record) {
 	if record.IsVisible() && id.Compare(s.head) > 0 {
@@ -60,6 +65,7 @@ func (s *versionSummary) recordWrite(id object.VersionID, record *object.Record)
 	if id.Compare(s.highest) > 0 {
 		s.highest = id
 	}
+	s.latestDate = max(s.latestDate, getLatestDate(record))
 	s.removeRecent(id)
 	added := summarizedRow{id: id, latest: record.GetLatestVersion()}
 	if s.recentCount < maxRecentRowCount {
@@ -86,7 +92,7 @@ func appendVersionID(buffer []byte, id object.VersionID) []byte {
 // appendEncoding appends the fields as unsigned varints. The layout is part of the storage format.
 func (s *versionSummary) appendEncoding(buffer []byte) []byte {
 	buffer = appendVersionID(appendVersionID(buffer, s.head), s.highest)
-	buffer = appendVersion(binary.AppendUvarint(buffer, s.rowCount), s.latestOfOthers)
+	buffer = appendVersion(binary.AppendUvarint(binary.AppendUvarint(buffer, s.rowCount), uint64(s.latestDate)), s.latestOfOthers)
 	for _, row := range s.listRecent() {
 		buffer = appendVersion(appendVersionID(buffer, row.id), row.latest)
 	}
@@ -116,7 +122,7 @@ func (d *summaryDecoder) readVersionID() object.VersionID {
 func (s *versionSummary) decodeRow(rowKey []byte, row rowstore.Row) error {
 	decoder := summaryDecoder{data: row.Value}
 	s.head, s.highest = decoder.readVersionID(), decoder.readVersionID()
-	s.rowCount, s.latestOfOthers = decoder.readInteger(), decoder.readVersion()
+	s.rowCount, s.latestDate, s.latestOfOthers = decoder.readInteger(), int64(decoder.readInteger()), decoder.readVersion()
 	for s.recentCount = 0; len(decoder.data) > 0 && s.recentCount < maxRecentRowCount; s.recentCount++ {
 		s.recent[s.recentCount] = summarizedRow{id: decoder.readVersionID(), latest: decoder.readVersion()}
 	}
@@ -149,20 +155,25 @@ func (v view) loadSummary(key object.Key, summary *versionSummary) (isKnown bool
 	if !v.state.hasSummaries() {
 		return false, nil
 	}
-	err = summary.loadRow(v.rows, makeSummaryKey(key))
+	if v.versionCache == nil {
+		err = summary.loadRow(v.rows, makeSummaryKey(key))
+		return err == nil, err
+	}
+	cached, err := v.versionCache.loadSummary(v.rows, key)
+	*summary = *cached
 	return err == nil, err
 }
 
 // updateSummary follows each change to row, and updates row.exists if that is a version. stored is nil if the row was deleted.
 func (tx *transaction) updateSummary(row *recordRow, stored *object.Record) error {
+	cache := &tx.buffers.versions
+	cache.recordNullRow(row.key, stored != nil)
 	if !row.key.IsVersion() || !tx.state.isSummarized(row.rowKey) || stored == nil && !row.exists {
 		return nil
 	}
-	var summary versionSummary
 	key, id := row.key.GetObjectKey(), row.key.GetVersionID()
-	tx.buffers.summaryKey = appendObjectKey(tx.buffers.summaryKey[:0], prefixVersionSummary, key)
-	rowKey := tx.buffers.summaryKey
-	if err := summary.loadRow(tx.batch, rowKey); err != nil {
+	summary, err := cache.loadSummary(tx.batch, key)
+	if err != nil {
 		return err
 	}
 	if !row.exists {
@@ -170,24 +181,26 @@ func (tx *transaction) updateSummary(row *recordRow, stored *object.Record) erro
 	}
 	row.exists = stored != nil
 	hasOtherRows := summary.rowCount > 1
-	if stored != nil {
+	switch {
+	case stored != nil:
 		summary.recordWrite(id, stored)
-	} else if !hasOtherRows {
-		tx.batch.Delete(rowKey)
-		return nil
-	} else {
+	case hasOtherRows:
 		summary.rowCount--
 		summary.removeRecent(id)
+	default:
+		*summary = versionSummary{}
+		tx.batch.Delete(cache.rowKey)
+		return nil
 	}
 	if id == summary.head && (stored == nil || !stored.IsVisible()) {
 		if summary.head = (object.VersionID{}); hasOtherRows {
-			if err := tx.findHeadBeneath(key, id, &summary); err != nil {
+			if err := tx.findHeadBeneath(key, id, summary); err != nil {
 				return err
 			}
 		}
 	}
 	tx.buffers.value = summary.appendEncoding(tx.buffers.value[:0])
-	tx.batch.Set(rowKey, tx.buffers.value, rowstore.Body{})
+	tx.batch.Set(cache.rowKey, tx.buffers.value, rowstore.Body{})
 	return nil
 }
 

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"errors"
+	"reflect"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -113,6 +114,7 @@ func TestCheckCountersFindsAWrongSummary(t *testing.T) {
 	for name, damage := range map[string]func(*versionSummary){
 		"head":      func(s *versionSummary) { s.head.Version.Sequence-- },
 		"highest":   func(s *versionSummary) { s.highest.Version.Sequence-- },
+		"date":      func(s *versionSummary) { s.latestDate = -1 },
 		"row count": func(s *versionSummary) { s.rowCount++ },
 		"recent":    func(s *versionSummary) { s.recent[0].latest.Sequence++ },
 		"others":    func(s *versionSummary) { s.latestOfOthers = object.Version{} },
@@ -146,4 +148,34 @@ func TestReadBetweenCommitAndPublishTakesASnapshot(t *testing.T) {
 	if replica.Publish(); !require.Value(replica.loadCurrentWithoutSnapshot(new(recordRow), testKey)) {
 		t.Error("a read after Publish needs a snapshot")
 	}
+}
+
+func TestUploadGetsTheSameDateWithoutReadingAnOldHead(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		replicas := [2]*testReplica{newTestReplica(t, topology.ClusterA), newUnsummarizedReplica(t, topology.ClusterA)}
+		var versions []object.Key
+		now := int64(1 << 40)
+		for range 12 {
+			now += rapid.SampledFrom([]int64{0, 400, 1000, 2 * maxGatewayOffset, 3 * maxGatewayOffset, -3 * maxGatewayOffset, -2 * object.MaxDateLead}).Draw(t, "step")
+			write := Write{
+				Operation:  rapid.SampledFrom([]Operation{OperationPut, OperationPut, OperationDelete}).Draw(t, "operation"),
+				Versioning: rapid.SampledFrom([]Versioning{VersioningEnabled, VersioningEnabled, VersioningSuspended}).Draw(t, "versioning"),
+				Time:       now, leaderClock: object.ClockReading{Time: now + rapid.Int64Range(-maxGatewayOffset, maxGatewayOffset).Draw(t, "offset"), ClockID: 1},
+			}
+			if write.Operation == OperationDelete && len(versions) > 0 && rapid.Bool().Draw(t, "removes") {
+				write.Key, write.Versioning = rapid.SampledFrom(versions).Draw(t, "removed"), VersioningExact
+			}
+			var records [2]*object.Record
+			for index, replica := range replicas {
+				sent := write
+				sent.Record = makeInlineRecord("")
+				key := testKey.MakeVersionKey(replica.write(&sent).Target.GetID())
+				records[index], _ = replica.read(key)
+				versions = append(versions, key)
+			}
+			if !reflect.DeepEqual(records[0], records[1]) {
+				t.Fatalf("the record is %+v with summaries and %+v without", records[0], records[1])
+			}
+		}
+	})
 }

@@ -26,7 +26,7 @@ func (tx *transaction) getCursorSource() cursorSource {
 func (w *Write) changeVersion(tx *transaction, result *WriteResult) (status WriteStatus, err error) {
 	row := &tx.buffers.row
 	if w.Versioning != VersioningExact {
-		err = tx.loadCurrentVersion(tx.getCursorSource(), row, w.Key)
+		err = w.loadReplacedVersion(tx, row)
 	} else if err = row.load(tx.getView(), w.Key); err == nil {
 		status, err = w.Condition.evaluateHistory(tx, row)
 	}

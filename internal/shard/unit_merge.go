@@ -26,7 +26,9 @@ type unitPlan struct {
 // evaluateOffers returns a plan in which each offer has the effect that it would have alone.
 func (m *Merge) evaluateOffers(s *Shard, source view, offers []Offer) (plan *unitPlan, err error) {
 	plan = &unitPlan{offers: offers, effects: make([]OfferEffect, len(offers)), merged: make([]object.Record, len(offers))}
-	source.editCache = new(newKeyEditCache(offers))
+	if source.editCache == nil {
+		source.editCache = new(newKeyEditCache(offers))
+	}
 	for index := 0; index < len(offers) && err == nil; index++ {
 		plan.effects[index], plan.merged[index], err = m.evaluateOffer(source, s.ownsEpoch(source.state.Version.Epoch), new(recordRow), &offers[index])
 	}
@@ -319,7 +321,9 @@ func (m *Merge) mergeUnit(tx *transaction, unit Unit, outcomes []Outcome) error 
 			return err
 		}
 	}
-	effects, err := m.planUnit(tx.Shard, tx.getCursorSource(), unit)
+	source := tx.getCursorSource()
+	tx.buffers.editCache, source.editCache = newKeyEditCache(offers), &tx.buffers.editCache
+	effects, err := m.planUnit(tx.Shard, source, unit)
 	if len(effects) == 0 {
 		return err
 	}
@@ -331,7 +335,6 @@ func (m *Merge) mergeUnit(tx *transaction, unit Unit, outcomes []Outcome) error 
 	if err != nil {
 		return err
 	}
-	tx.buffers.editCache = newKeyEditCache(offers)
 	areIndependent := !slices.ContainsFunc(offers, func(offer Offer) bool { // No offer then changes how another one is evaluated.
 		return !offer.Key.IsVersion() || offer.Record.GetLatestVersion().Epoch > tx.state.Version.Epoch
 	})

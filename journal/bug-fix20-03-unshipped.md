@@ -8,6 +8,6 @@
 
 This is the rest of [fix20-03](bug-fix20-03.md). With 500 unshipped versions no other upload was slow, and more were not measured.
 
-Any null version between the source and the copy ends the source, and its tombstone lies among the named versions. Finding it without reading those needs an index of such tombstones. That was not attempted.
+Any null version between the source and the copy ends the source, and its tombstone lies among the named versions. Finding it without reading those needs an index of such tombstones, which came later.
 
 **Fix.** The permanent removal of a copied null version is [refused](unsettled-limits.md) while its key is unsettled. The other ways to end that version are [fix20-03-replaced](bug-fix20-03-replaced.md).

@@ -41,7 +41,8 @@ type historyRange struct {
 
 // listAffectedRanges returns, highest start first, the ranges that hold the versions that c can affect and those on which they depend.
 // They include the rows that decide whether each of undecided existed. See needsRowsOutsideRanges.
-func (c *keyChanges) listAffectedRanges(edits keyEdits, null *object.Content, stable object.Version, undecided []*pastVersion) (ranges []historyRange) {
+// nulls is the result of listNullTombstones, or nil if that is unknown.
+func (c *keyChanges) listAffectedRanges(edits keyEdits, null *object.Content, stable object.Version, undecided []*pastVersion, nulls []object.VersionID) (ranges []historyRange) {
 	isChanged := make(map[object.VersionID]bool, len(c.positions))
 	addInterval := func(highest, lowest object.VersionID) {
 		ranges = append(ranges, historyRange{highest, func(past *pastVersion) bool { return past.position.Compare(lowest) <= 0 }})
@@ -62,10 +63,20 @@ func (c *keyChanges) listAffectedRanges(edits keyEdits, null *object.Content, st
 		}
 	}
 	for _, edit := range edits {
-		if addTargets(edit.Version); edit.isSelfCopy() && isUndecided[edit.Found] { // Any null version before the copy ends its source.
-			addInterval(object.VersionID{Version: edit.Version}, edit.Found)
-		} else if edit.isSelfCopy() {
-			addInterval(edit.getCopyPosition(), edit.Found)
+		if addTargets(edit.Version); !edit.isSelfCopy() {
+			continue
+		}
+		if addInterval(edit.getCopyPosition(), edit.Found); !isUndecided[edit.Found] {
+			continue
+		}
+		written := object.VersionID{Version: edit.Version} // Any null version before it ends the source of the copy.
+		if nulls == nil {
+			addInterval(written, edit.Found)
+		}
+		for _, position := range nulls {
+			if position.Compare(edit.Found) > 0 && position.Compare(written) <= 0 {
+				addInterval(position, position)
+			}
 		}
 	}
 	if null.Flags&object.ContentIsImplicitMarker != 0 && null.Version.After(stable) {
@@ -93,12 +104,18 @@ func (v view) loadAffectedHistory(key object.Key, edits keyEdits, changes keyCha
 	if err := errors.Join(err, null.load(v, key)); err != nil {
 		return keyHistory{}, err
 	}
-	named, err := v.scanHistoryRanges(key, changes.listAffectedRanges(edits, &null.Record.Content, v.state.Stable, nil), purge)
+	named, err := v.scanHistoryRanges(key, changes.listAffectedRanges(edits, &null.Record.Content, v.state.Stable, nil, nil), purge)
 	if err != nil {
 		return keyHistory{}, err
 	}
 	if undecided := edits.listUndecidedNulls(named); len(undecided) > 0 {
-		if named, err = v.scanHistoryRanges(key, changes.listAffectedRanges(edits, &null.Record.Content, v.state.Stable, undecided), purge); err != nil {
+		var nulls []object.VersionID
+		if v.state.hasSummaries() {
+			if nulls, err = v.listNullTombstones(key); err != nil {
+				return keyHistory{}, err
+			}
+		}
+		if named, err = v.scanHistoryRanges(key, changes.listAffectedRanges(edits, &null.Record.Content, v.state.Stable, undecided, nulls), purge); err != nil {
 			return keyHistory{}, err
 		}
 		if !slices.EqualFunc(undecided, edits.listUndecidedNulls(named), func(x, y *pastVersion) bool { return x.position == y.position }) {

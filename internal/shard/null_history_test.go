@@ -103,12 +103,18 @@ func TestMergeReadsVersionBeneathPastImplicitMarker(t *testing.T) {
 	require.NoError(t, checkAffectedRowCount(history))
 }
 
-// checkNullRemoval prevents these rows only if a permanent removal finds the key edit of the copy.
 func TestMergeReadsFewVersionsAboveCopiedNullVersion(t *testing.T) {
 	rows := testHistoryRows{}
 	rows.addRemovedNull(makeVersion(1, 100), makeVersion(4, 1), 0)
 	rows.addNamedVersions(makeVersion(2, 1), 40)
-	knownbug.ExpectFailure(t, "fix20-03-replaced", checkAffectedRowCount(rows.loadAffectedHistory(t, makeEditOfNull(object.KeyEditIsCopy), makeVersion(2, 40))))
+	rows.addRemovedNull(makeVersion(2, 50), makeVersion(2, 51), 0)
+	rows.addNamedVersions(makeVersion(2, 60), 40)
+	edit := makeEditOfNull(object.KeyEditIsCopy)
+	history := rows.loadAffectedHistory(t, edit, makeVersion(2, 99))
+	if !history.wasFoundRemoved(edit, object.Version{}) {
+		t.Error("the source of the self-copy existed at 3.2, expected its replacement at 2.50")
+	}
+	require.NoError(t, checkAffectedRowCount(history))
 }
 
 func TestDeletesOfANullVersionShareTheirBacklogEntries(t *testing.T) {

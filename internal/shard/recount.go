@@ -123,6 +123,8 @@ func (r *recount) countRow(rowKey []byte, row rowstore.Row) (err error) {
 		err = decodeValue(rowKey, row, &stored)
 		r.countRecord(rowKey, &stored)
 		err = cmp.Or(err, r.countVersion(rowKey, &stored.Record))
+	case prefixNullIndex:
+		r.addStored(rowKey, "the row count", 1)
 	case prefixVersionSummary:
 		err = r.countSummary(rowKey, row)
 	case prefixRetained:

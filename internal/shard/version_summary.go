@@ -24,10 +24,11 @@ const maxRecentRowCount = 4
 // versionSummary describes the rows of one object in object.NamespaceVersions. CheckCounters verifies its invariants.
 type versionSummary struct {
 	// head is a row that is stored as visible, or zero. Every row above it is a tombstone, or is covered by a prefix tombstone.
-	head       object.VersionID
-	highest    object.VersionID // No row is above it.
-	rowCount   uint64           // Tombstones included. The summary is deleted with the last row.
-	latestDate int64            // In Unix milliseconds. See getLatestDate; no row has a later one.
+	head             object.VersionID
+	highest          object.VersionID // No row is above it.
+	rowCount         uint64           // Tombstones included. The summary is deleted with the last row.
+	latestDate       int64            // In Unix milliseconds. See getLatestDate; no row has a later one.
+	mayHaveNullIndex bool             // If it is false, no row has one in prefixNullIndex.
 	// recent[:recentCount] are rows with their latest versions. No other row has a register above latestOfOthers.
 	latestOfOthers object.Version
 	recentCount    int
@@ -93,6 +94,9 @@ func appendVersionID(buffer []byte, id object.VersionID) []byte {
 func (s *versionSummary) appendEncoding(buffer []byte) []byte {
 	buffer = appendVersionID(appendVersionID(buffer, s.head), s.highest)
 	buffer = appendVersion(binary.AppendUvarint(binary.AppendUvarint(buffer, s.rowCount), uint64(s.latestDate)), s.latestOfOthers)
+	if buffer = append(buffer, 0); s.mayHaveNullIndex {
+		buffer[len(buffer)-1] = 1
+	}
 	for _, row := range s.listRecent() {
 		buffer = appendVersion(appendVersionID(buffer, row.id), row.latest)
 	}
@@ -123,6 +127,7 @@ func (s *versionSummary) decodeRow(rowKey []byte, row rowstore.Row) error {
 	decoder := summaryDecoder{data: row.Value}
 	s.head, s.highest = decoder.readVersionID(), decoder.readVersionID()
 	s.rowCount, s.latestDate, s.latestOfOthers = decoder.readInteger(), int64(decoder.readInteger()), decoder.readVersion()
+	s.mayHaveNullIndex = decoder.readInteger() != 0
 	for s.recentCount = 0; len(decoder.data) > 0 && s.recentCount < maxRecentRowCount; s.recentCount++ {
 		s.recent[s.recentCount] = summarizedRow{id: decoder.readVersionID(), latest: decoder.readVersion()}
 	}
@@ -180,6 +185,7 @@ func (tx *transaction) updateSummary(row *recordRow, stored *object.Record) erro
 		summary.rowCount++
 	}
 	row.exists = stored != nil
+	tx.updateNullIndex(summary, row.key, stored)
 	hasOtherRows := summary.rowCount > 1
 	switch {
 	case stored != nil:

@@ -1,0 +1,38 @@
+package shard
+
+import (
+	"errors"
+
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/storage/rowstore"
+)
+
+// The tombstone of a null version lies among the named versions of its object, which may be thousands. So it also has an index row.
+
+// prefixNullIndex replaces prefixRecord in the row key of such a tombstone. The row is empty.
+const prefixNullIndex = 'v'
+
+func makeNullIndexKey(key object.Key) []byte { return appendObjectKey(nil, prefixNullIndex, key) }
+
+// updateNullIndex is the part of updateSummary for the index row of key.
+func (tx *transaction) updateNullIndex(summary *versionSummary, key object.Key, stored *object.Record) {
+	if stored != nil && stored.Content.Flags.MayCoverVersions() {
+		summary.mayHaveNullIndex = true
+		tx.batch.Set(makeNullIndexKey(key), nil, rowstore.Body{})
+	} else if summary.mayHaveNullIndex {
+		tx.batch.Delete(makeNullIndexKey(key))
+	}
+}
+
+// listNullTombstones returns the positions of the tombstones of null versions of the object key. It requires state.hasSummaries.
+func (v view) listNullTombstones(key object.Key) (positions []object.VersionID, err error) {
+	rows, err := v.rows.NewIterator(makeNullIndexKey(key.MakeVersionKey(highestPosition)), makeNullIndexKey(key.MakeVersionKey(object.CurrentVersionID)))
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, rows.Close()) }()
+	for isValid := rows.First(); isValid; isValid = rows.Next() {
+		positions = append(positions, decodeRecordKey(rows.Key()).GetVersionID())
+	}
+	return positions, nil
+}

@@ -23,3 +23,15 @@ With 2 million tombstones on three nodes and 64 concurrent `max-keys=1` listings
 
 A cursor reads a snapshot, so a key can be created in a range before the cursor adds that range. The cache keeps the last 1,024
 creations and applies them to a new range, and drops the range if there were more.
+
+## Delete markers
+
+A delete marker is a visible record, so that cache missed it, and it is never collected. A second cache of the same kind holds the ranges of keys whose current version has no content.
+New content or the removal of a marker splits its range. Keeping the [summaries](version-summaries.md) of such keys under their own prefix was not built: the index would then skip their deletions instead, until a compaction.
+
+| Fastest of three listings, 2 x 3 nodes, one run | 10,000 markers | 1,000,000 |
+|---|---|---|
+| Before | 11 ms | 1,383 ms |
+| After | 4 ms | 5 ms |
+
+The first listing after a change of leader still reads every marker, 4,096 per request.

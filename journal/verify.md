@@ -35,3 +35,21 @@ of CPU in the command. This is one run.
 
 2 x 3 nodes, 6 shards, 61 million objects per cluster, on a saturated machine: 134 s, and about 70 s of CPU on each node. Four shards at a time would leave most of
 a large cluster idle, so the concurrency is now a quarter of the deployment's nodes.
+
+## Without a scan
+
+At the customer's size the scan takes too long to follow each drain. We first looked for a way to list the keys that have changed since the last agreement.
+
+| Option | Result |
+|---|---|
+| Keep the pages of the dirty list | They hold names, which erasure would have to rewrite, and they grow until someone runs `verify`. Not built |
+| A block property with the highest version of its rows | Every compaction decodes each record, and a lost delete leaves no row once its tombstone is collected. Not built |
+| An index of records by version | Two more rows for each write. Not built |
+| One sum of record hashes per shard, updated by each write | Built, as `verify --quick` |
+
+The sums never agree under load, which is why the first table rejects them. But a key whose change is in flight will change on the receiver within a round. So both leaders record the keys that change, with their previous hashes,
+until each has shipped what it had at the start. The sums at the start must then agree without those keys, which are judged one by one. No snapshot is held, and no state of an earlier run is needed.
+
+A sum names no key, so a shard that differs is scanned. The mode trusts the sum, and misses a row that is damaged afterwards. A write hashes its old and its new record, whose cost was not measured alone.
+
+RESULT

@@ -19,7 +19,7 @@
 | Open a listing and pass the key | | 91 µs | 46 to 60 µs |
 
 A put takes 10 µs unversioned and 49 µs versioned, because its date must follow the current version's. Half of a read is point
-lookups in the snapshot, which bypass the row cache and the key filter. Option 2 is the way to remove that cost.
+lookups in the snapshot, which bypass the row cache and the key filter. [Version summaries](version-summaries.md) have since added option 2.
 
 Through HTTP, on 2 x 3 nodes of one busy machine (medians of three runs), the key with 100,000 versions took 0.67 to 0.76 ms to read
 and 1.5 to 1.7 ms to list. A key with one version took 1.0 to 1.2 ms and 1.5 to 1.7 ms.

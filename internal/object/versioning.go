@@ -14,7 +14,7 @@ import (
 
 // In a versioned bucket each object version is a record of its own in NamespaceVersions, named by
 // the Version of the write that created it. The null version is the key's record in NamespaceObjects.
-// The current version is the visible record with the highest position. No row stores which that is.
+// The current version is the visible record with the highest position.
 
 // ContentFlags describes content that a versioned bucket wrote.
 type ContentFlags uint8

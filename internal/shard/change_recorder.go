@@ -15,8 +15,8 @@ import (
 // Under load the clusters' digests never agree, because some changes are in flight. But once everything from before the start of
 // two recorders has shipped, each such key has changed in one of them. So their digests at the start must agree without those keys.
 
-// maxRecordedKeyCount bounds the memory of a ChangeRecorder.
-const maxRecordedKeyCount = 1 << 16
+// maxRecordedKeyCount bounds the memory of a ChangeRecorder, and the size of a reply with its keys.
+const maxRecordedKeyCount = 1 << 14
 
 // ErrRecordingLost reports a ChangeRecorder that has stopped, or whose replica has installed a snapshot or changed too many keys.
 var ErrRecordingLost = errors.New("the recording of the shard's changes is incomplete")

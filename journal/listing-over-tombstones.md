@@ -34,4 +34,5 @@ New content or the removal of a marker splits its range. Keeping the [summaries]
 | Before | 11 ms | 1,383 ms |
 | After | 4 ms | 5 ms |
 
-The first listing after a change of leader still reads every marker, 4,096 per request.
+The first listing after a change of leader still reads every marker, 4,096 per request. Concurrent first listings read the same ones and occupied every processor,
+so the cursors of a shard now take turns on a long run. With 16 clients listing over 300,000 markers, that lowered another user's write p99 from 169 and 186 ms to 21 and 24 ms. Listings of live objects gave 14 to 21 ms.

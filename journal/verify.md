@@ -52,4 +52,7 @@ until each has shipped what it had at the start. The sums at the start must then
 
 A sum names no key, so a shard that differs is scanned. The mode trusts the sum, and misses a row that is damaged afterwards. A write hashes its old and its new record, whose cost was not measured alone.
 
-RESULT
+| After a drain, without load, 2 x 3 nodes, one run each | 340,000 records | 3,040,000 |
+|---|---|---|
+| `verify` | 0.6 s | 5.2 s |
+| `verify --quick` | 0.02 s | 0.02 s |

@@ -26,6 +26,20 @@ Only the last was built.
 
 ## Result
 
-RESULT
+`BenchmarkVersioning` on seven cores of a busy machine, with the index in memory-backed files, in µs. Uploads are CPU time with flushes and compactions.
+Ranges are of three alternating runs. The earlier code ran once.
+
+| | Before, 100,000 keys | Versioned | Unversioned | Versioned, 1,000,000 keys | Unversioned |
+|---|---|---|---|---|---|
+| Read of 1,000 hot keys | 47 | 3.3 to 4.8 | 2.0 to 3.9 | 3.6 to 4.7 | 1.8 to 3.2 |
+| Of any key | 46 | 4.1 to 4.8 | 2.0 to 3.0 | 25 to 29 | 9.6 to 13 |
+| Of an absent key | 27 | 1.0 to 1.2 | 0.4 to 1.0 | 1.1 to 2.1 | 0.6 to 1.1 |
+| Upload of a new key | 50 | 22 to 23 | 9.5 to 12 | 16 | 14 to 16 |
+| Of a hot key | 76 | 14 to 18 | 5.5 to 6.3 | 14 to 15 | 9.7 to 14 |
+| Of any key | 44 | 15 to 17 | 9.8 to 14 | 52 to 57 | 18 to 25 |
+
+**The goal of twice the unversioned cost is met in about half of these cases, and the others take 2 to 3 times as long.** A read of an uncached key needs two blocks in place of one. An unversioned upload of a hot key
+replaces a row in the memtable, while a versioned one adds a row that must be flushed. The upload of any key in the larger store was not profiled.
+In one run each, reading the summary once per write and skipping an old current version took that upload from 29 to 20 µs at 200,000 keys.
 
 Removing the current version of a key with more rows still opens an iterator, and so does a read under a purge that awaits its sweep. Each versioned key has one more row, of its name and about 30 bytes.

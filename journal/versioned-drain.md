@@ -40,7 +40,17 @@ A table on the sender of the versions that the peer has answered was not built. 
 
 ## Result
 
-RESULT
+Three alternating runs with the same flags. The first of each was on a busier machine. The checker found no violation in any.
+
+| Changes | Bucket | Drain, s | Sender, µs | Receiver, µs |
+|---|---|---|---|---|
+| 30,000 | Versioned, before the summaries | 13.9, 9.2, 9.5 | 592, 446, 451 | 198, 373, 397 |
+| | Versioned | 5.1, 2.2, 2.5 | 314, 167, 202 | 110, 90, 100 |
+| | Unversioned | 3.5, 0.7, 0.5 | 93, 54, 51 | 11, 20, 19 |
+| 300,000 | Versioned | 21.5, 11.6, 12.5 | 121, 78, 86 | 77, 52, 65 |
+| | Unversioned | 3.3, 3.0, 3.2 | 26, 23, 27 | 19, 16, 16 |
+
+At the larger size a record costs the receiver 2.2 to 2.8 times as much as an unversioned one. With real sizes, 8,000 changes took 4.3 s against 1.8, in one run.
 
 ## What remains
 

@@ -47,7 +47,8 @@ type Shard struct {
 	deferredFloors  [PriorityCount]atomic.Uint64
 	emptyRanges     emptyRanges
 	feeds           feedSet
-	hiddenRanges    emptyRanges // See version_hidden.go.
+	hiddenRanges    emptyRanges   // See version_hidden.go.
+	hiddenScanLock  chan struct{} // Held by the one cursor that reads a long run of delete markers.
 	recorders       changeRecorders
 	emptyNamespaces atomic.Pointer[emptyNamespaces]
 	watches         contentWatches
@@ -61,7 +62,7 @@ type Shard struct {
 
 // New returns a replica in cluster. Load must be called before any other method.
 func New(cluster topology.Site) *Shard {
-	shard := &Shard{cluster: cluster}
+	shard := &Shard{hiddenScanLock: make(chan struct{}, 1), cluster: cluster}
 	shard.buffers.dirtyPage.prefix, shard.buffers.tombstonePage.prefix = prefixDirty, prefixTombstone
 	shard.published.Store(new(newState()))
 	return shard

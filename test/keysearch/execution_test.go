@@ -136,6 +136,9 @@ func (e *execution) runStep(s *step) (hasEffect bool) {
 		e.readAnonymously(object.CurrentVersionID)
 	case actionCollect:
 		e.finishReplication()
+		for _, w := range e.writes {
+			w.wasShippedInEpoch = w.wasShippedInEpoch || w.epoch == e.control.configuration.Load().Epoch
+		}
 	case actionSend:
 		e.sendOffers(roundTime)
 	case actionDeliver, actionRedeliver:

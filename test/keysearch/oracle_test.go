@@ -94,6 +94,7 @@ type committedWrite struct {
 	epoch                           object.Epoch
 	mayHaveVersions, mayBeUnsettled bool
 	derivesTarget                   bool // It is an edit in a strict, versioned bucket.
+	wasShippedInEpoch               bool // A complete drain has followed it within its epoch.
 	// reset is the self-copy that made a shared object private, if this write is that copy, repeats it, or restates the grants that it removed.
 	reset *committedWrite
 	// The found ACL, or the found tags, are those of a write of this epoch with derivesTarget, which found the same version.

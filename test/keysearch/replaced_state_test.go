@@ -60,7 +60,7 @@ func (c *checker) mayRestateReplacedGrants(w *committedWrite) bool {
 
 // mayBeOwnBacklog reports whether other is a write of an earlier epoch of the cluster of w that the peer may have lacked as the primary.
 func (c *checker) mayBeOwnBacklog(w, other *committedWrite) bool {
-	return other.site == w.site && other.epoch < w.epoch && other.label > c.cuts[0]
+	return other.site == w.site && other.epoch < w.epoch && other.label > c.cuts[0] && !other.wasShippedInEpoch
 }
 
 func (c *checker) followsOwnBacklog(w *committedWrite) bool {
@@ -161,5 +161,21 @@ func TestSelfCopyKeepsTheRevocationThatItPullsDuringAnUpgrade(t *testing.T) {
 				t.Errorf("under cluster version %d the primary holds %v, expected two private versions", clusterVersion, versions)
 			}
 		})
+	}
+}
+
+// The peer had every change before it became the primary, so no client has read a stale state, although the epoch was undrained at first.
+func TestChangeThatShippedInItsEpochReplacesNoState(t *testing.T) {
+	for _, setup := range []string{"put-public", "enable put-public"} {
+		for _, changes := range []string{"set-private", "put-private", "purge put-private"} {
+			for _, grant := range []string{"copy-public", "document-public", "set-public"} {
+				synctest.Test(t, func(t *testing.T) {
+					c := parseCandidate(setup + " | " + changes + " collect failover failover " + grant)
+					if found := startDeployment(t).runHistory(c.setup, c.steps, false).violation; found != nil {
+						t.Errorf("%q violates %s: %s", c, found.property, found.detail)
+					}
+				})
+			}
+		}
 	}
 }

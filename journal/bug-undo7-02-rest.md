@@ -15,5 +15,5 @@ The [guarantees](../docs/guarantees.md) order the tag edit after the upload, so 
 
 **Fix.** The restore merges the records of the older held `null` versions into the newest, by the ordinary merge rule. A held copy now keeps which of its edits are bound, and the edits beneath those, so a bound edit does not reach other content.
 
-**Limit.** An edit that no held copy has is still lost: one whose copy was evicted, or one of a key that answered 404. The manual says so. Tags that match every `Deny` would cover those too,
+**Limit.** An edit that no held copy has is still lost: one whose copy was evicted, or one of a key that answered 404. That is [access8-01](bug-access8-01.md). Tags that match every `Deny` would cover those too,
 but would refuse the owner's reads of every restored object under such a policy.

@@ -99,10 +99,7 @@ func TestMultipartSelfCopyKeepsATagEditThatDrainsBeforeItsCompletion(t *testing.
 // The keys differ only in that the old primary has an unshipped upload of one.
 func TestUndoKeepsATagEditThatWasMadeOnOlderContent(t *testing.T) {
 	runVersionTest(t, func(f versionFixture) {
-		policy := `{"Version": "2012-10-17", "Statement": [{"Effect": "Allow", "Principal": "*", "Action": "s3:GetObject", "Resource": "arn:aws:s3:::simulation/*"},
-			{"Effect": "Deny", "Principal": "*", "Action": "s3:GetObject", "Resource": "arn:aws:s3:::simulation/*",
-			"Condition": {"StringEquals": {"s3:ExistingObjectTag/audience": "family"}}}]}`
-		f.requireStatus(topology.ClusterA, s3client.Request{Method: http.MethodPut, Query: "policy=", Body: []byte(policy)}, http.StatusNoContent, "the policy")
+		f.setFamilyDenyPolicy()
 		keys := []string{"bound", "bound-above-unbound", "overwritten", "unchanged"}
 		for _, key := range keys {
 			f.putResource(key, "", "shipped")

@@ -28,7 +28,20 @@ the round would send it again, and a later HEAD could say `PENDING` after the wr
 
 ## Measurements
 
-All are from a busy shared machine with seven cores for the run.
+`bench failback --nodes 3 --rate 5000 --backlog 1000000 --body-size 256 --hot-keys 20000` on an otherwise idle machine with 32 cores and a memory file system. The variants alternated.
+
+| | No feed | `--feed-consumers 1` |
+|---|---|---|
+| Drain, s | 4.2, 2.6, 3.5 | 4.4, 3.7, 3.5 |
+| Processor time of the whole run, with its clients, s | 552, 491, 517 | 570, 581, 577 |
+| Write p99 before the drain, ms | 2.6, 2.6, 2.9 | 2.7, 2.9, 2.8 |
+| Write p99 during the drain, ms | 33, 31, 26 | 26, 22, 24 |
+| From a write to its event, p50 / p99, ms | | 13 / 1,786, 12 / 1,565, 12 / 1,565 |
+| From a merge to its event, p99, s | | 2.9, 2.4, 2.2 |
+
+The median drain was 8% longer, which is less than the spread of the runs. One consumer does not keep up with a drain of over 100,000 objects per second, and users' events then wait behind the drained ones.
+
+The remaining figures are from a busy shared machine with seven cores for the run.
 
 `BenchmarkApply -record-count 50000`, with and without `-feed`, on a memory file system. The figures are processor microseconds per change on one replica, in three runs.
 

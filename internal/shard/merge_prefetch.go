@@ -3,6 +3,7 @@ package shard
 import (
 	"sync"
 
+	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
@@ -64,4 +65,26 @@ func (s *Shard) SetHints(merge *Merge) (err error) {
 // loadRows loads the records of the offers into memory: from Hints where those are current, and otherwise with concurrent reads.
 func (m *Merge) loadRows(tx *transaction) error {
 	return tx.batch.LoadRows(m.makeRowKeys(), m.Hints)
+}
+
+// minPrefetchedCommandCount spares a leader's small batches a second decoding. It has started their reads in PrepareCommand.
+const minPrefetchedCommandCount = 16
+
+// prefetchWrittenRecords loads the records of the writes among many commands with concurrent reads, as a replay after a restart needs.
+func (s *Shard) prefetchWrittenRecords(commands []multiraft.Command) error {
+	if len(commands) < minPrefetchedCommandCount {
+		return nil
+	}
+	var rowKeys [][]byte
+	for index := range commands {
+		if _, data := cutClockPrefix(commands[index].Data); len(data) == 0 || commandKind(data[0]) != kindWrite {
+			continue
+		}
+		command, _, err := s.buffers.commands.decode(commands[index].Data)
+		if err != nil {
+			return err
+		}
+		rowKeys = append(rowKeys, makeRecordKey(command.(*Write).Key))
+	}
+	return s.table.Load().Prefetch(rowKeys)
 }

@@ -100,6 +100,9 @@ func (s *Shard) Load(table *rowstore.Table) error {
 
 // Apply runs committed commands, writing their effects to batch.
 func (s *Shard) Apply(batch *rowstore.Batch, commands []multiraft.Command) error {
+	if err := s.prefetchWrittenRecords(commands); err != nil {
+		return err
+	}
 	tx := transaction{Shard: s, batch: batch}
 	defer func() { s.buffers.versions.key = object.Key{} }()
 	for index := range commands {

@@ -40,7 +40,7 @@ func Read(log *segmentlog.Log, body Reference, buffer []byte) ([]byte, error) {
 }
 
 // ReadMany returns the verified bytes of bodyCount bodies, with one read for those that
-// are close together. An element is nil if its body is empty or could not be read.
+// are close together, and all reads in flight together. An element is nil if its body is empty or could not be read.
 func ReadMany(log *segmentlog.Log, bodyCount int, getBody func(index int) Reference) [][]byte {
 	var order []int
 	bodies, totalBytes := make([]Reference, bodyCount), 0
@@ -56,16 +56,12 @@ func ReadMany(log *segmentlog.Log, bodyCount int, getBody func(index int) Refere
 	defer spanBuffers.Put(buffer)
 
 	results, copies := make([][]byte, len(bodies)), make([]byte, 0, totalBytes)
-	for len(order) > 0 {
-		span, count := bodies[order[0]].Location, 1
-		for ; count < len(order); count++ {
-			next := bodies[order[count]].Location
-			length := next.Offset + next.Length - span.Offset
-			if next.Segment != span.Segment || next.Offset < span.Offset || next.Offset > span.Offset+span.Length+maxBodyGap || length > maxSpanBytes {
-				break
-			}
-			span.Length = length
-		}
+	spans := joinSpans(bodies, order)
+	for index := 0; index < len(spans) && len(spans) > 1; index++ { // The first too, or its miss could start a large readahead.
+		log.StartRead(spans[index].location)
+	}
+	for _, next := range spans {
+		span, count := next.location, next.bodyCount
 		if count == 1 { // It needs no intermediate copy.
 			if data, err := Read(log, bodies[order[0]], copies[len(copies):]); err == nil {
 				copies, results[order[0]] = copies[:len(copies)+len(data)], slices.Clip(data)
@@ -82,4 +78,27 @@ func ReadMany(log *segmentlog.Log, bodyCount int, getBody func(index int) Refere
 		order = order[count:]
 	}
 	return results
+}
+
+// bodySpan is a range of the log that one read covers.
+type bodySpan struct {
+	location  segmentlog.Location
+	bodyCount int
+}
+
+// joinSpans divides the bodies with the indexes in order, which follows the log, into spans.
+func joinSpans(bodies []Reference, order []int) (spans []bodySpan) {
+	for len(order) > 0 {
+		span, count := bodies[order[0]].Location, 1
+		for ; count < len(order); count++ {
+			next := bodies[order[count]].Location
+			length := next.Offset + next.Length - span.Offset
+			if next.Segment != span.Segment || next.Offset < span.Offset || next.Offset > span.Offset+span.Length+maxBodyGap || length > maxSpanBytes {
+				break
+			}
+			span.Length = length
+		}
+		spans, order = append(spans, bodySpan{location: span, bodyCount: count}), order[count:]
+	}
+	return spans
 }

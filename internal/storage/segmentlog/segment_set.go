@@ -194,6 +194,14 @@ func (s *segmentSet) removeSegment(id uint32) error {
 	return nil
 }
 
+// StartRead starts to load location into the page cache, so that many reads can be in flight. A later Read reports any error.
+func (l *Log) StartRead(location Location) {
+	if reader, err := l.segments.acquireReader(location.Segment); err == nil {
+		_ = reader.file.Prefetch(int64(location.Offset), int64(location.Length))
+		reader.release()
+	}
+}
+
 // EvictSegment makes the next reads of a segment's file reach the medium. They report a file that cannot be opened.
 func (l *Log) EvictSegment(id uint32) {
 	if reader, err := l.segments.acquireReader(id); err == nil {

@@ -83,6 +83,7 @@ time, so its names and figures may be out of date. The [manual](../README.md#doc
 | [row-store](row-store.md) | The first index, which that cache replaced |
 | [large-index](large-index.md) | An index of 60 million records |
 | [index-lookups](index-lookups.md) | Lookups that bypass Pebble's iterators |
+| [cold-index](cold-index.md) | A drain into a large, cold index, and what else grows with the store |
 | [fragments](fragments.md) | Placing, repairing and collecting fragments |
 | [packing-the-log](packing-the-log.md) | Finding the bodies to pack, and space under churn |
 | [photos-beside-the-log](photos-beside-the-log.md) | Whether mid-sized bodies should bypass the log |

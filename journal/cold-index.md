@@ -42,7 +42,7 @@ were above any that the shards had issued. This one reserves them, and `verify` 
 | 30 million | 13.8, 15.8, 14.5 | 8.8, 3.3, 2.7 | 104, 177, 118 | 770 MB |
 
 That is 2.9 times. The receivers were not the cause: the last 380,000 objects took 5 s in both. The large runs also evict the old primary's log, and its drain stood nearly still for 6 to 8 s.
-Goroutine profiles of a smaller run showed the senders in `pread` of their logs, where this disk reads ahead 8 MiB, and the replay reading old records one by one behind that. Both now start their reads together. With 3 million records and 400,000 changes, that took the drain from 13.3 to 9.4 s, in one run each. It still made little progress from the second to the sixth second.
+Goroutine profiles of a smaller run showed the senders in `pread` of their logs, where this disk reads ahead 8 MiB, and the replay reading old records one by one behind that. Both now start their reads together. With 3 million records and 400,000 changes, that took the drain from 13.3 to 9.4 s, in one run each. An empty store took 5.6 s, so the ratio was 1.7. These three runs have sender-built packs, which the table lacks. In the remaining pause, from the second to the sixth second, the senders waited for their first packs to reach the one disk.
 
 **Separate machines** were to answer the same for 75 million records a node, since one machine lacks the disk for ten such nodes. The empty store drained in 18.3 s. The large run took 47 s and is invalid: the index left the old primary's pack disks full,
 so the new primary retried its own shipments throughout. Every shard had a leader 2.9 s after the restart, and no node exceeded 932 MB.

@@ -23,7 +23,7 @@ const (
 	maxSteadyRoundLength = 2048
 	// maxSteadyRoundAge exceeds two rounds that wait for a pack each, so such rounds do not perpetuate themselves.
 	maxSteadyRoundAge = 4 * maxPackAge
-	// An interrupted round joins the next if that is minRoundRatio times as long, so that a backlog does not wait for its end.
+	// A primary's interrupted round joins the next if that is minRoundRatio times as long, so that a backlog does not wait for its end.
 	minRoundRatio = 8
 	// copyBatchLength is the number of records that one round adds for a rebuilt peer.
 	copyBatchLength = 4096
@@ -90,7 +90,7 @@ func (w *worker) runRound(ctx context.Context, window *batchWindow) (isCopying b
 	if err != nil || head == tail {
 		return isCopying, err
 	}
-	if claimsAll := head < claimed && tail-claimed > max(minRoundRatio*(claimed-head), maxSteadyRoundLength) && w.hasCeilings(); claimsAll || head == claimed {
+	if claimsAll := head < claimed && w.shouldJoinRounds(claimed-head, tail-claimed); claimsAll || head == claimed {
 		if err := w.Commit(ctx, &shard.Acknowledge{From: head, To: head, ClaimsAll: claimsAll}); err != nil {
 			return isCopying, err
 		}
@@ -108,6 +108,15 @@ func (w *worker) runRound(ctx context.Context, window *batchWindow) (isCopying b
 		return w.sendBatches(ctx, r)
 	})
 	return isCopying, r.tasks.Wait()
+}
+
+// shouldJoinRounds reports whether an interrupted round also takes the unclaimed entries. A standby's users add none, so it can do so every time.
+func (w *worker) shouldJoinRounds(claimedCount, unclaimedCount uint64) bool {
+	minCount := max(minRoundRatio*claimedCount, maxSteadyRoundLength)
+	if w.options.GetConfiguration().GetPrimary() != w.cluster {
+		minCount = 0
+	}
+	return unclaimedCount > minCount && w.hasCeilings()
 }
 
 // sendBatches runs the passes of r.

@@ -96,6 +96,11 @@ func TestNewLeadersRepeatNoAcknowledgedCorrection(t *testing.T) {
 }
 
 func TestCorrectionsDoNotWaitForAnInterruptedRound(t *testing.T) {
+	t.Run("primary", func(t *testing.T) { testInterruptedRound(t, maxSteadyRoundLength, func(*harness) {}) })
+	t.Run("standby", func(t *testing.T) { testInterruptedRound(t, 1, (*harness).failOver) })
+}
+
+func testInterruptedRound(t *testing.T, unclaimedCount int, endOutage func(*harness)) {
 	runHarness(t, func(h *harness) {
 		const interruptedCount = 100
 		h.writeVersion = release.MaxClusterVersion
@@ -106,9 +111,10 @@ func TestCorrectionsDoNotWaitForAnInterruptedRound(t *testing.T) {
 		sender := h.getWorker(clusterA)
 		head, _, _ := sender.Shard.GetDirtyRange()
 		h.requireNoError(sender.Commit(h.t.Context(), &shard.Acknowledge{From: head, To: head}))
-		h.uploadObjects("new/", maxSteadyRoundLength, 8)
+		h.uploadObjects("new/", unclaimedCount, 8)
 		version := h.deleteObject("deleted")
 		h.linkRate.SetLimit(interruptedCount * thumbnailSize / 10)
+		endOutage(h)
 		h.network.Heal()
 		resume()
 		h.requireShippedWithin(2*time.Second, "deleted", version)

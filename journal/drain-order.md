@@ -52,6 +52,30 @@ A trace of one shard on 2 x 3 nodes and seven cores, with a round trip of 40 ms,
 Of those 14 µs, about half is the record's block, which is read and decompressed for one or two rows, and a sixth is the body. That is 4 core-seconds for a node's 280,000 objects, on senders that are three quarters idle.
 So the sender's cost was left there.
 
+## On separate machines
+
+The question was whether the passes bring deletes under 5 s at 500,000 changes a node, and how much of the start the other changes remove. 2 x 5 machines, 2.5 million changes, 7,500 writes/s, 40 ms.
+Both runs are of f010f6ba on the same machines, one each. The second has no passes, joined rounds, early connections or yielding catch-up; these were not timed one by one.
+**The receivers' median steal time was 3% in the first and 17% in the second, so the drain's gain is overstated by an unknown amount.**
+
+| | With | Without |
+|---|---|---|
+| The backlog's round starts | 0.3 to 0.5 s | 1.1 to 1.4 s |
+| 1% shipped: median and last sender | 1.0, 1.3 s | 4.6, 8.4 s |
+| Deletes and ACL changes | 11.1 s; six of ten shards by 2.5 s | 20.1 s |
+| Drain | 11.9 s | 20.3 s |
+| Both clusters agree | 14.7 s | 21.5 s |
+| Stale window | 0.60 s | 0.60 s |
+| Requests that pulled | 1.4% | 4.2% |
+| Write p99 before, during | 23, 122 ms | 24, 120 ms |
+| Pulled p99 (limit) | 253 (85) ms | 184 (88) ms |
+
+The 11.1 s were a flaw. During the outage four shards had joined rounds, and what followed was less than eight times as long. Its corrections then waited for the whole earlier claim.
+A standby now claims everything. That has a test, but has not run on separate machines. An earlier run of 3b28375f, on other machines, had 3.6 s, and no pull after the fourth second.
+
+**What stands in the way.** Both runs miss every latency gate. The worst second is the first of the drain, 233 ms, in which the receivers merge corrections as fast as they arrive. A pull takes a round trip and
+a commit, so its p99 follows that of writes. The stale window is the restart itself. It was 1.2 s in that earlier run, where the leaders were elected by 0.5 s and answered 0.7 s later, probably after their replay.
+
 ## A full link
 
 Two pieces come from commit 64c2604, whose journal has their measurements. Pulls that may carry a large body have their own connection, and a late one is repeated without it. Before, a revocation waited behind

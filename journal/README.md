@@ -143,6 +143,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 |---|---|---|---|
 | [access8-01](bug-access8-01.md) | SECURITY | open | `TestUndoKeepsATagEditOfAnUnshippedKey`, `TestUndoKeepsATagEditWhoseHeldCopyWasEvicted` (test/simulation) |
 | [fix20-03-replaced](bug-fix20-03-replaced.md) | HANG | open | `TestMergeReadsFewVersionsAboveCopiedNullVersion` (internal/shard) |
+| [access8-02](bug-access8-02.md) | PROMISE | open | `TestStrictTagEditStillDeniesWhileItsTargetLacksItsBody` (test/keysearch) |
 | [C-3](bug-C-3.md) | PROMISE | open | `TestEmptyBucketCanBeDeletedDuringAnOutage` (test/simulation) |
 | [ci-18](bug-ci-18.md) | PROMISE | open | `TestStandbyShowsTheEditsOfAForcedPrimaryInOrder` (test/simulation) |
 | [clients-06-header-timeout](bug-clients-06-header-timeout.md) | PROMISE | open | `TestLongCopyOutlastsTheHeaderTimeoutOfItsClient` (internal/s3) |

@@ -44,9 +44,12 @@ Each node derives one **slowdown** from the latency of the writes that it leads:
 | 2 x 20 nodes, 2.5M changes, 30,000 writes/s | 13.2 s, 979; 12.5 s, 774 | 27.5 s, 1,253 (2 to 5 cores stolen); 19.4 s, 1,458 | |
 
 With a repair on a disk of 30 MB/s that the log shares, write p50 and p99 were 63 and 479 ms before, and 10 and 32 after (one run each; the baseline is 3 and 10). The repair took about 17 s.
+With the final rules they were 12.9 and 27, against a baseline p50 of 2.5. During a node's removal they were 7.7 and 36, against 42 and 636, and it took 26 s in place of 16.
 
 **The last row is a loss.** The governor cleared the queue faster (210 ms a second against 130), but then held the drain at a slowdown of 8 for a delay that the drain did not cause.
-So a delay that lasts at a slowdown above 4, which is the former share, now counts as normal within seconds, where it had taken minutes. That change has run only in a model.
+So a delay that lasts at a slowdown above 4, which is the former share, now counts as normal within seconds, where it had taken minutes. One run with that change drained in 15.9 s at a p99 of 2,441 ms.
+Its queue was 1.4 s long after the first second, against 0.4 to 0.7 in the others, and never cleared. That queue is in front of the leaders, whose latency was about 50 ms, so the governor cannot see it.
+**On this setting the governor has shown no gain, and each of its three runs was worse than both fixed ones.**
 
 ## What failed
 

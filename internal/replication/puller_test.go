@@ -139,12 +139,12 @@ func TestPurgeAppliesWithTheFilter(t *testing.T) {
 		h.uploadObjects("album/", 2, thumbnailSize)
 		h.requireConvergence()
 		var purge, upload object.Version
-		h.startSlowDrain(func() {
-			h.uploadObjects("thumbnail", 1000, thumbnailSize) // They precede the purge in the offer pipeline.
+		h.startStalledDrain(func() { // The offer pipeline would ship the purge first.
 			purge, upload = h.applyWrite("album/", shard.Write{Operation: shard.OperationDeletePrefix}, nil), h.uploadObject("album/1", photoSize)
 		})
 		h.requireRead("album/0", purge, shardrpc.PullNone, 0)
 		h.requireRead("album/1", upload, shardrpc.PullMerged, maxTransferDuration)
+		<-h.getWorker(clusterA).peerProbe
 		h.finishDrain()
 	})
 }

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -94,8 +95,13 @@ func TestDrainedPacksSurvivePowerLossAndAreChecked(t *testing.T) {
 		p := startPackedDrain(t, layout{nodeCount: 5, repairDelay: time.Hour}, func(history.Value) int { return 8 << 10 })
 		p.delayFragmentSyncs(5*time.Second, 0)
 		p.healLink()
-		require.NoError(t, p.waitUntilDrained())
-		p.waitForPacks(topology.ClusterB, func(packs *admin.PackStatus) bool { return packs.UncheckedPacks > 0 })
+		// Waiting for full strength too would give cluster b the time to replace a lost pack.
+		require.NoError(t, p.waitForStatus(func(status *admin.Status) error {
+			if packs := status.Clusters[topology.ClusterB].Packs; len(status.UndrainedEpochs) > 0 || packs == nil || packs.UncheckedPacks == 0 {
+				return fmt.Errorf("epochs %v are undrained and the packs of b are %+v, expected no epoch and an unchecked pack", status.UndrainedEpochs, packs)
+			}
+			return nil
+		}))
 		healLink := p.cutRoutes(isBetweenClusters) // No body can be healed from cluster a.
 		receivers := p.listMachines(topology.ClusterB)
 		for _, m := range receivers {

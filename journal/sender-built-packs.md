@@ -68,6 +68,7 @@ A node's link is scarce if bodies wait for it three quarters of a second and mov
 | A window for each destination from the start | Their minimums together flood a slow link. One shared window now serves until the link is known to be ample |
 | Choosing a large body's route before it waits for the window | All 512 shipments had chosen the plain route before the first measurement. The choice is now made after the wait |
 | Waiting time and rate alone | Receivers that stall shrink the window as a queue does. In virtual time, stalls of 120 ms sent 6 packs' bodies along the plain route. None does now that a link counts as ample if a quarter of the pieces meet no queue |
+| Keeping the measurement across a failover | A cut link looked scarce, so a drain after a short cut began on the plain route. A planted defect showed it, by going unnoticed. The meter now starts anew in each epoch |
 | All packs of a node share each path | A goroutine profile showed six packs sending at once while no record moved. Fragments now take turns. Not measured by itself |
 
 ## A capped link

@@ -38,6 +38,7 @@ func (w *worker) newPackedRoute() packedRoute {
 // mayBuildPacks reports whether route may take bodies now. The cluster without users does the work.
 func (w *worker) mayBuildPacks(route packedRoute) bool {
 	configuration := w.options.GetConfiguration()
+	w.builder.GetLinkMeter().SetEpoch(configuration.Epoch)
 	return configuration.GetPrimary() != w.cluster && configuration.ClusterVersion >= release.VersionSettledKeys &&
 		w.Shard.GetBacklogBytes() >= minPackedBacklogBytes && route.IsAvailable()
 }

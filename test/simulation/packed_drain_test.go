@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/admin"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/pack/disk"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/tools/history"
 	"github.com/epochstore/epochstore/internal/tools/workload"
@@ -67,15 +69,15 @@ func (p packedDrain) requireEveryKey(kind history.Kind, site topology.Site) {
 	clients.Wait()
 }
 
-// delayFragmentSyncs delays every sync of a fragment on cluster b. The result is closed when count of them have begun.
-func (p packedDrain) delayFragmentSyncs(delay time.Duration, count int32) <-chan struct{} {
+// delayFragments delays every sync and read of a fragment on cluster b. The result is closed when count syncs have begun.
+func (p packedDrain) delayFragments(delay time.Duration, count int32) <-chan struct{} {
 	var begunCount atomic.Int32
 	begun := make(chan struct{})
 	for _, m := range p.listMachines(topology.ClusterB) {
 		running := m.process
 		running.trap.Store(new(func(operation errorfs.Op) error {
-			if isFragmentSync(operation) {
-				if begunCount.Add(1) == count {
+			if isFragmentSync(operation) || operation.Kind == errorfs.OpFileReadAt && strings.Contains(operation.Path, disk.FragmentDirectory) {
+				if isFragmentSync(operation) && begunCount.Add(1) == count {
 					close(begun)
 				}
 				select {
@@ -93,12 +95,13 @@ func TestDrainedPacksSurvivePowerLossAndAreChecked(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		p := startPackedDrain(t, layout{nodeCount: 5, repairDelay: time.Hour}, func(history.Value) int { return 8 << 10 })
-		p.delayFragmentSyncs(5*time.Second, 0)
+		time.Sleep(4 * pastLease) // The connections time out. One that stalls after the cut would make the link appear scarce.
+		p.delayFragments(5*time.Second, 0)
 		p.healLink()
 		// Waiting for full strength too would give cluster b the time to replace a lost pack.
 		require.NoError(t, p.waitForStatus(func(status *admin.Status) error {
-			if packs := status.Clusters[topology.ClusterB].Packs; len(status.UndrainedEpochs) > 0 || packs == nil || packs.UncheckedPacks == 0 {
-				return fmt.Errorf("epochs %v are undrained and the packs of b are %+v, expected no epoch and an unchecked pack", status.UndrainedEpochs, packs)
+			if packs := status.Clusters[topology.ClusterB].Packs; len(status.UndrainedEpochs) > 0 || packs == nil || packs.PackCount == 0 || packs.UncheckedPacks != packs.PackCount {
+				return fmt.Errorf("epochs %v are undrained and the packs of b are %+v, expected no epoch and only unchecked packs", status.UndrainedEpochs, packs)
 			}
 			return nil
 		}))
@@ -143,7 +146,7 @@ func TestSeededFaultsDuringAPackedDrain(t *testing.T) {
 	runSeeds(t, max(uint64(len(machineFaults)), *seedCount/3), func(t *testing.T, shape layout, random *rand.Rand) {
 		p := startPackedDrain(t, shape, drawBacklogBodySize)
 		stopClients := startClients(p.driver, random)
-		begun := p.delayFragmentSyncs(drawDuration(random, 0, 300*time.Millisecond), 1+random.Int32N(3))
+		begun := p.delayFragments(drawDuration(random, 0, 300*time.Millisecond), 1+random.Int32N(3))
 		p.healLink()
 		select {
 		case <-begun:

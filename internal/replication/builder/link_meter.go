@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -42,6 +43,7 @@ const (
 // LinkMeter measures the time for which bodies wait for the link, and their rate. The zero value is unmeasured.
 type LinkMeter struct {
 	mutex sync.Mutex
+	epoch object.Epoch
 	// waitingCounts holds the waiting transfers by destination. That of plain bodies is zero.
 	waitingCounts map[topology.NodeID]int
 
@@ -55,6 +57,15 @@ type LinkMeter struct {
 	rate         float64
 	previousRate float64
 	measuredAt   time.Time
+}
+
+// SetEpoch discards the measurements of another epoch, whose end may have been a cut of the link.
+func (m *LinkMeter) SetEpoch(epoch object.Epoch) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.epoch != epoch {
+		m.epoch, m.state, m.byteCount = epoch, LinkUnmeasured, 0
+	}
 }
 
 // GetState returns the result of the last period.
@@ -130,8 +141,11 @@ func (m *LinkMeter) advanceLocked() {
 	if m.waitingCounts[0] > 0 || len(m.waitingCounts) >= minWaitingNodeCount {
 		m.busyTime += now.Sub(m.updatedAt)
 	}
-	if m.updatedAt = now; m.byteCount == 0 && len(m.waitingCounts) == 0 { // A period begins with its first transfer.
+	if m.updatedAt = now; m.byteCount == 0 { // A period begins with its first bytes, so a cut link is not a slow one.
 		m.periodStart, m.busyTime = now, 0
+		if m.state == LinkScarce && len(m.waitingCounts) > 0 { // One body can take many periods.
+			m.measuredAt = now
+		}
 	}
 	elapsed := now.Sub(m.periodStart)
 	if elapsed < meterPeriod && m.byteCount < ampleRate {

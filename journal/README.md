@@ -141,8 +141,6 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 
 | ID | Class | State | Test |
 |---|---|---|---|
-| [access8-01](bug-access8-01.md) | SECURITY | open | `TestUndoKeepsATagEditOfAnUnshippedKey`, `TestUndoKeepsATagEditWhoseHeldCopyWasEvicted` (test/simulation) |
-| [fix20-03-replaced](bug-fix20-03-replaced.md) | HANG | open | `TestMergeReadsFewVersionsAboveCopiedNullVersion` (internal/shard) |
 | [access8-02](bug-access8-02.md) | PROMISE | open | `TestStrictTagEditStillDeniesWhileItsTargetLacksItsBody` (test/keysearch) |
 | [C-3](bug-C-3.md) | PROMISE | open | `TestEmptyBucketCanBeDeletedDuringAnOutage` (test/simulation) |
 | [ci-18](bug-ci-18.md) | PROMISE | open | `TestStandbyShowsTheEditsOfAForcedPrimaryInOrder` (test/simulation) |
@@ -155,6 +153,9 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [record-16](bug-record-16.md) | PROMISE | open | `TestForwardedReadOutlastsSlowShipping` (test/simulation) |
 | [record6-01-late](bug-record6-01-late.md) | PROMISE | open | `TestBucketChangeIsAcknowledgedWithinItsEpoch` (test/simulation) |
 | [sdk-01-large-upload](bug-sdk-01-large-upload.md) | PROMISE | open | `TestRefusedLargeUploadIsRepeated` (internal/deploy) |
+| [drain8-01](bug-drain8-01.md) | PROMISE | fixed | `TestBodiesOfAbandonedPacksShipInOrder` (internal/replication) |
+| [access8-01](bug-access8-01.md) | SECURITY | fixed | `TestUndoExposesNoUnshippedKeyWhoseTagsWereEdited`, `TestUndoExposesNoKeyWhoseEditedCopyWasEvicted` (test/simulation) |
+| [fix20-03-replaced](bug-fix20-03-replaced.md) | HANG | fixed | `TestMergeReadsFewVersionsAboveCopiedNullVersion` (internal/shard) |
 | [strict-copy-tags](bug-strict-copy-tags.md) | SECURITY | fixed | `TestSelfCopyArrivesWithTheTagsThatAStrictEditGaveItsSource` (test/keysearch) |
 | [access7-02-rest](bug-access7-02-rest.md) | SECURITY | fixed | `TestWriteDoesNotRestateTheStateOfAPurgedObject` (test/simulation) |
 | [edits7-02](bug-edits7-02.md) | SECURITY | fixed | `TestHeaderEditOfS3cmdAcrossASecondFailoverPublishesNothing`, `TestSelfCopyAfterASwitchoverRestatesNothingThatTheDrainHasJustReplaced` (test/simulation) |

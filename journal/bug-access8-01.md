@@ -1,11 +1,10 @@
 # access8-01: an undo loses a tag edit that no held copy has
 
 - Class: SECURITY
-- State: open
+- State: fixed
 - Found by: the remainder of [undo7-02-rest](bug-undo7-02-rest.md), confirmed by an independent test
-- Test: `TestUndoKeepsATagEditOfAnUnshippedKey`, `TestUndoKeepsATagEditWhoseHeldCopyWasEvicted` (test/simulation)
+- Test: `TestUndoExposesNoUnshippedKeyWhoseTagsWereEdited`, `TestUndoExposesNoKeyWhoseEditedCopyWasEvicted` (test/simulation)
 - Cost: none
-- Known issue: `drain undo` restores an object without a tag edit that preceded its delete, if the unversioned key answered 404 at the edit, or if the only held copy with the edit was evicted. Where only a policy's `Deny` for that tag protected the object, it becomes readable. Deny the prefix until you have checked the restored tags.
 
 A policy let everyone read the bucket, except for objects with `audience=family`. The old primary had an unshipped upload of a new key. During the outage the owner set that tag and then deleted the key.
 After the drain, `drain undo` reported a private object, and an anonymous read got 200. With a shipped upload, or in a versioned bucket, it got 403.
@@ -13,7 +12,9 @@ After the drain, `drain undo` reported a private object, and an anonymous read g
 **Cause.** A delete overwrites every register, and the shard holds a copy only of a record with content. The edit of a key without content is therefore in no copy.
 Likewise, an edit that a delete has overwritten before it shipped is in the copy of one cluster only, and the undo uses the other cluster's if that one was evicted.
 
-| Possible fix | Why it was not made |
+**Fix.** The nodes lack the evidence, so they ask the operator: under a policy in which a `Deny` for a tag limits an `Allow`, no held copy is restored without `--accept-tags`. With it the edit is still lost.
+
+| Other fix | Why it was not made |
 |---|---|
 | Hold the edit of a key without content, and merge it as a predecessor | The listing, the reports and the choice of a source assume that a copy is content or a marker. It does not cover an eviction |
 | Let the tags of every restored object match each `Deny` | Under such a policy nobody, not even the owner, could read a restored object until its tags were set again |

@@ -31,6 +31,7 @@ func newDrainUndoCommand() *cobra.Command {
 	}
 	var request admin.UndoRequest
 	prefix := command.Flags().String("prefix", "", "restore only the keys under `BUCKET/PREFIX` (required)")
+	addAcceptTagsFlag(command, &request.AcceptsTags)
 	command.Flags().BoolVar(&request.IsDryRun, "dry-run", false, "print the keys, and restore none")
 	setAdminRunner(command, func(command *cobra.Command, client *admin.Client, arguments []string) (err error) {
 		if request.Epoch, err = parseEpoch(arguments[0]); err != nil {
@@ -96,4 +97,8 @@ func formatHeldReport(report *admin.DrainReport) string {
 		}
 	}
 	return text.String()
+}
+
+func addAcceptTagsFlag(command *cobra.Command, acceptsTags *bool) {
+	command.Flags().BoolVar(acceptsTags, "accept-tags", false, "restore held copies although the bucket's policy denies access by tag, and their tags may be outdated")
 }

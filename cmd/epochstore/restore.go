@@ -29,6 +29,7 @@ func newRestoreCommand() *cobra.Command {
 	command.Flags().StringVar(&request.VersionID, "version-id", "", "the version to restore, if the key has several from --epoch")
 	command.Flags().BoolVar(&request.Overwrite, "overwrite", false, "replace the object at --to if there is one")
 	isHeld := command.Flags().Bool("held", false, "restore what was deleted or overwritten around the failover that ended --epoch")
+	addAcceptTagsFlag(command, &request.AcceptsTags)
 	setAdminRunner(command, func(command *cobra.Command, client *admin.Client, arguments []string) error {
 		if request.Epoch == 0 || request.NewKey == "" {
 			return errors.New("--epoch and --to are required")

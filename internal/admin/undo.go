@@ -32,6 +32,7 @@ type UndoRequest struct {
 	Epoch          object.Epoch // The one that the failover ended.
 	Bucket, Prefix string
 	IsDryRun       bool
+	AcceptsTags    bool // See gateway.Restoration.
 }
 
 // UndoneKey is an object that UndoRemovals has restored, would restore in a dry run, or has failed to restore.
@@ -203,7 +204,7 @@ func (r *undoRun) restoreKey(ctx context.Context, address shardAddress, name str
 	}
 	restoration := gateway.Restoration{
 		Bucket: r.request.Bucket, Key: name, NewKey: name, Epoch: r.request.Epoch,
-		Source: held.selectSource(*version),
+		Source: held.selectSource(*version), AcceptsTags: r.request.AcceptsTags,
 	}
 	r.client.mutex.Lock()
 	node := cmp.Or(r.client.latest.shards[address.cluster][address.id].leader, r.taken.shards[address.cluster][address.id].leader)

@@ -32,6 +32,8 @@ type Restoration struct {
 	NewBucket   string       `json:",omitempty"` // Set if, and only if, Bucket has the form "#ID" of a deleted bucket.
 	NewKey      string
 	Overwrite   bool // NewKey may exist.
+	// AcceptsTags lets a held copy be restored although a Deny protects objects by their tags.
+	AcceptsTags bool `json:",omitempty"`
 	// Source, unless nil, replaces the search by Epoch and VersionID. It needs release.VersionSettledKeys.
 	Source *RestorationSource `json:",omitempty"`
 }
@@ -64,6 +66,11 @@ func (g *Gateway) RestoreObject(ctx context.Context, request Restoration) (Write
 // restoreHeldCopy tries each cluster of request.Source, because one may have evicted or lost its copy.
 // An edit that had not shipped when the object was removed is in only one copy, so the metadata of all is merged.
 func (g *Gateway) restoreHeldCopy(ctx context.Context, source, target Bucket, request Restoration) (WriteResult, error) {
+	// No copy has an edit of a key without content, and the only one with an edit may have been evicted.
+	if target.Policy.RestrictsAllowByTag() && !request.AcceptsTags {
+		return WriteResult{}, fmt.Errorf("the policy of bucket %q denies access by tag, and a held copy may lack the last edit of its tags; "+
+			"deny the prefix, pass --accept-tags, and check the restored tags", target.Name)
+	}
 	version := request.Source.Version
 	var copies []*Object
 	var failures []error

@@ -4,12 +4,12 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/admin"
 	"github.com/epochstore/epochstore/internal/admin/problem"
-	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/tools/s3client"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -26,8 +26,24 @@ func (f versionFixture) setFamilyDenyPolicy() {
 	f.requireStatus(topology.ClusterA, s3client.Request{Method: http.MethodPut, Query: "policy=", Body: []byte(policy)}, http.StatusNoContent, "the policy")
 }
 
+// requireRefusedUndo requires that an undo without AcceptsTags refuses keys, and leaves them unreadable.
+func (f versionFixture) requireRefusedUndo(keys ...string) {
+	summary, err := f.admin.UndoRemovals(f.t.Context(), admin.UndoRequest{Epoch: 1, Bucket: "simulation"}, func(key admin.UndoneKey) error {
+		if key.Error == nil || !strings.Contains(key.Error.Error(), "--accept-tags") {
+			return fmt.Errorf("the result of %q is %w, expected a refusal", key.Key, key.Error)
+		}
+		return nil
+	})
+	if err != nil || summary.FailedCount != int64(len(keys)) {
+		f.t.Fatalf("the undo gave %+v and %v, expected a refusal of %q", summary, err, keys)
+	}
+	for _, key := range keys {
+		require.NoError(f.t, f.checkReadIsDenied(key))
+	}
+}
+
 // Cluster b has no content of "deleted" and "kept" when it edits their tags. The other two keys are controls.
-func TestUndoKeepsATagEditOfAnUnshippedKey(t *testing.T) {
+func TestUndoExposesNoUnshippedKeyWhoseTagsWereEdited(t *testing.T) {
 	runVersionTest(t, func(f versionFixture) {
 		f.setFamilyDenyPolicy()
 		f.putResource("shipped", "", "content")
@@ -42,15 +58,15 @@ func TestUndoKeepsATagEditOfAnUnshippedKey(t *testing.T) {
 			f.deleteVersion(b, "shipped", "")
 			time.Sleep(offerLossDelay)
 		})
+		f.requireRefusedUndo("deleted", "shipped")
 		f.requireUndo(firstEpochUndo, "deleted", "shipped")
 		require.NoError(f.t, f.checkReadIsDenied("kept"))
 		require.NoError(f.t, f.checkReadIsDenied("shipped"))
-		knownbug.ExpectFailure(f.t, "access8-01", f.checkReadIsDenied("deleted"))
 	})
 }
 
 // The delete overwrites the edit before it ships, so only the held copy of cluster b has the edit.
-func TestUndoKeepsATagEditWhoseHeldCopyWasEvicted(t *testing.T) {
+func TestUndoExposesNoKeyWhoseEditedCopyWasEvicted(t *testing.T) {
 	runVersionTest(t, func(f versionFixture) {
 		f.setFamilyDenyPolicy()
 		f.putResource("deleted", "", "content")
@@ -75,7 +91,6 @@ func TestUndoKeepsATagEditWhoseHeldCopyWasEvicted(t *testing.T) {
 		}))
 		setPackDiskSpace(diskBytes / 2)
 		time.Sleep(10 * time.Second) // The nodes measure their disks.
-		f.requireUndo(firstEpochUndo, "deleted")
-		knownbug.ExpectFailure(f.t, "access8-01", f.checkReadIsDenied("deleted"))
+		f.requireRefusedUndo("deleted")
 	})
 }

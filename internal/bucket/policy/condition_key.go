@@ -25,6 +25,7 @@ type conditionKey struct {
 	isUnknown        func(*Request) bool // May be nil.
 	isDeferrable     bool                // See Request.IsPreliminary.
 	identifiesClient bool
+	isExistingTag    bool
 	// listCaseVariants returns the values of the tags whose names differ from the key's only in case. It may be nil.
 	listCaseVariants func(*Request) []string
 }
@@ -92,7 +93,7 @@ func findConditionKey(name string, actions Action) (*conditionKey, error) {
 			return nil, errors.New("the key cannot govern uploads or deletes, which the statement's actions include")
 		}
 		key = &conditionKey{
-			valueType: typeString, actions: objectActions, isDeferrable: true,
+			valueType: typeString, actions: objectActions, isDeferrable: true, isExistingTag: true,
 			getValues:        func(r *Request) []string { return findValue(r.Record.Tags.Values, tag) },
 			listCaseVariants: func(r *Request) []string { return listCaseVariants(r.Record.Tags.Values, tag) },
 			isUnknown:        func(r *Request) bool { return r.Record == nil || object.IsTagUnknown(r.UnknownTagNames, tag) },

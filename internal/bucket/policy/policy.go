@@ -144,6 +144,22 @@ func (p *Policy) CheckSamePrincipals(previous *Policy) error {
 // IsPublic reports whether an Allow statement is limited neither to fixed users nor to narrow address ranges. p may be nil.
 func (p *Policy) IsPublic() bool { return p != nil && p.isPublic }
 
+// RestrictsAllowByTag reports whether a Deny that tests an object's tags limits an Allow, so that a missing tag can expose the object. p may be nil.
+func (p *Policy) RestrictsAllowByTag() bool {
+	if p == nil {
+		return false
+	}
+	var allowed, deniedByTag Action
+	for _, s := range p.statements {
+		if s.effect == Allow {
+			allowed |= s.actions
+		} else if slices.ContainsFunc(s.conditions, func(c condition) bool { return c.key.isExistingTag }) {
+			deniedByTag |= s.actions
+		}
+	}
+	return allowed&deniedByTag != 0
+}
+
 // UsesSourceAddress reports whether any condition reads Request.SourceAddress.
 func (p *Policy) UsesSourceAddress() bool {
 	return slices.ContainsFunc(p.statements, func(s statement) bool {

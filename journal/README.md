@@ -153,6 +153,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [record-16](bug-record-16.md) | PROMISE | open | `TestForwardedReadOutlastsSlowShipping` (test/simulation) |
 | [record6-01-late](bug-record6-01-late.md) | PROMISE | open | `TestBucketChangeIsAcknowledgedWithinItsEpoch` (test/simulation) |
 | [sdk-01-large-upload](bug-sdk-01-large-upload.md) | PROMISE | open | `TestRefusedLargeUploadIsRepeated` (internal/deploy) |
+| [ci-large-catalog](bug-ci-large-catalog.md) | PROMISE | fixed | `TestLargeCatalogDoesNotStopObjectWrites` (test/operation) |
 | [drain8-01](bug-drain8-01.md) | PROMISE | fixed | `TestBodiesOfAbandonedPacksShipInOrder` (internal/replication) |
 | [access8-01](bug-access8-01.md) | SECURITY | fixed | `TestUndoExposesNoUnshippedKeyWhoseTagsWereEdited`, `TestUndoExposesNoKeyWhoseEditedCopyWasEvicted` (test/simulation) |
 | [fix20-03-replaced](bug-fix20-03-replaced.md) | HANG | fixed | `TestMergeReadsFewVersionsAboveCopiedNullVersion` (internal/shard) |

@@ -24,6 +24,16 @@ import (
 
 var catalogSize = flag.Int("catalog-size", 1000, "`count` of buckets and of users that TestLargeCatalogDoesNotStopObjectWrites creates")
 
+// repeatWhileWindowIsFull repeats change after the refusal, without effect, that protects leases from a queue of bucket changes.
+// Whether that occurs depends on the machine's speed.
+func repeatWhileWindowIsFull(change func() error) error {
+	for deadline := time.Now().Add(testcluster.Timeout); ; {
+		if err := change(); err == nil || !strings.Contains(err.Error(), "too many bucket changes are in progress") || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
+
 func TestLargeCatalogDoesNotStopObjectWrites(t *testing.T) {
 	t.Parallel()
 	const largeSettingsCount, workerCount = 160, 64
@@ -52,7 +62,7 @@ func TestLargeCatalogDoesNotStopObjectWrites(t *testing.T) {
 		})
 		changes.SetLimit(workerCount)
 		for index := range count {
-			changes.Go(func() error { return change(index) })
+			changes.Go(func() error { return repeatWhileWindowIsFull(func() error { return change(index) }) })
 		}
 		cluster.RequireNoError(changes.Wait())
 		isDone.Store(true)

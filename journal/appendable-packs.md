@@ -50,6 +50,13 @@ of other writes, so the comparison of latencies and failures is biased against i
 | Log | 1,507, 2,621, 1,163 | 199, 1,254, 67 | 3.91, 4.06, 3.74 | 1.96, 2.25, 2.17 | 1.68, 1.80, 1.67 | About 1 |
 | Stripes every 15 ms | 700, 557, 639 | 0 | 2.90, 2.75, 2.97 | 0.41, 0.39, 0.43 | 1.51, 1.54, 1.59 | 2.1 |
 
+**2 x 5 separate machines,** at 3,200 writes a second, one run each on the same machines. Here "Sent" includes clients, and "Written" is that of the block devices.
+
+| Design | Seconds | p50, p99 | Read p99 | Lag p99 | Memory | Sent | Written |
+|---|---|---|---|---|---|---|---|
+| Log | 130 | 25, 285 | 274 | 5.4 s | 603 MB | 4.09 | 3.84 |
+| Stripes every 15 ms, with the logs not yet being packed | 45 | 22, 100 | 48 | 3.2 s | 494 MB | 3.39 | 2.21 |
+
 ## Decision
 
 The log stays. Appendable packs write 30 to 45% fewer bytes and send 10 to 25% fewer, and win clearly where bandwidth is the limit. But an archive's pack disks spin:

@@ -53,6 +53,10 @@ With 40 nodes one slow node does not narrow the code. Giving a slow node fragmen
 Postponing the packing of the log by up to one pack age while the code is narrow was built, and not kept. In one pair of runs on one machine, with a node slowed for 8 s, re-encodings fell from 38 to 26, because
 uploads' packs cannot wait. Bytes sent fell by 3%, which is within the noise, and the logs ended 19% larger.
 
+A later run of 130 s at 3,200 writes a second, on other machines and at commit 8d2faacc, had no failure and no violation. Write p99 was 285 ms, memory 603 MB, and the logs stayed level at 2.3 to 2.6 GB.
+The primary had no slow node, sent 4.09 bytes per byte and wrote 3.84. But the lag had a p99 of 5.4 s and a maximum of 48 s, and two nodes' backlogs reached 750 MB.
+The standby changed leaders four times, left 203 packs incomplete and encoded 380 again.
+
 ## What remains
 
 A primary with the log in front must send 1.36 bytes for Raft, 0.93 across the link, 0.62 to these readers, 0.43 for fragments of uploads and 0.36 for packing: 3.7 in all.
@@ -61,7 +65,7 @@ At 60,000 writes a second, each of 40 nodes would send about 490 MB/s, which nee
 
 ## Lag
 
-A wrong guess was that the 16 MiB that a shard may have in flight caused the lag of 2 to 3 s. These runs had two shards on one machine, each at the rate of 3,200 writes a second over ten, and a round trip of 40 ms.
+On one machine, the 16 MiB that a shard may have in flight did not cause the lag. These runs had two shards on one machine, each at the rate of 3,200 writes a second over ten, and a round trip of 40 ms.
 
 | Build | Lag p50, s | Lag p99, s |
 |---|---|---|
@@ -70,6 +74,7 @@ A wrong guess was that the 16 MiB that a shard may have in flight caused the lag
 | 16 MiB, at commit 5befbe8f | 0.37, 0.37 | 0.73, 0.77 |
 
 From that commit on, a steady round of offers no longer waits for a pack on the standby, so a photo waits for one pack instead of two.
+That did not suffice on separate machines. There the window may yet be the limit, because a shard takes 24 MB/s and its packs are slower; a larger one was not tried there.
 
 ## Uploads of 128 KiB and 1 MiB
 

@@ -143,8 +143,9 @@ func (SetBucketNotifications) GetClusterVersion() release.ClusterVersion {
 func (s SetBucketNotifications) apply(c *Configuration, _ time.Time) error {
 	return c.updateBucket(s.Bucket, func(bucket *Bucket) {
 		rules, revision := slices.Clone(s.Rules), c.getSettingRevision()
+		start := notification.Start{Revision: revision, Epoch: c.Epoch, HasUndrainedEpoch: c.HasUndrainedEpoch()}
 		for index := range rules {
-			rules[index].Revision = cmp.Or(bucket.Notifications.FindRevision(rules[index].Target), revision)
+			rules[index].Start = cmp.Or(bucket.Notifications.FindStart(rules[index].Target), start)
 		}
 		if bucket.Notifications, bucket.Revisions.Notifications = rules, revision; len(rules) > 0 {
 			bucket.setFeed(true, revision)

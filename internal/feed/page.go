@@ -42,6 +42,8 @@ type State struct {
 	// PurgeEnd is the position after the last purge. Those below ErasedEnd have been erased from earlier entries.
 	PurgeEnd, ErasedEnd uint64
 	Deliveries          []Delivery // It is replaced, never modified.
+	// FloorRevision is the highest catalog revision that the shard had seen at GetFirstPosition.
+	FloorRevision uint64
 }
 
 // GetFirstPosition returns the position of the oldest entry that a consumer can read.

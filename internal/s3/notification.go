@@ -102,7 +102,7 @@ func (r *request) validateDestinations(rules notification.Rules) error {
 		if configuration.NotificationTargets[target] == nil {
 			return s3error.New(s3error.InvalidArgument, "The destination %s does not exist. An operator adds the targets.", notification.FormatARN(target))
 		}
-		if r.bucket.Notifications.FindRevision(target) != 0 || strings.EqualFold(r.Headers.Get("x-amz-skip-destination-validation"), "true") {
+		if r.bucket.Notifications.FindStart(target).Revision != 0 || strings.EqualFold(r.Headers.Get("x-amz-skip-destination-validation"), "true") {
 			continue
 		}
 		if err := r.server.options.SendTestEvent(r.server.ctx, target, r.bucketName); err != nil { // It may name the target's address.

@@ -77,11 +77,12 @@ func (c *SetFeed) apply(tx *transaction) (any, error) {
 		target = &openFeed{State: feed.State{Bucket: c.Bucket, Owner: c.Owner}}
 		tx.feeds.open[c.Bucket] = target
 	}
-	tx.state.observeEpochAndRevision(0, c.Revision)
-	tx.raisePeerShipped(c.DrainedThrough.GetEndVersion())
 	if c.ID > target.ID {
 		target.ID, target.IsStopped, target.Start, target.Floor, target.Deliveries = c.ID, false, target.Tail, tx.getHighestVector(), nil
+		target.FloorRevision = tx.state.Revision
 	}
+	tx.state.observeEpochAndRevision(0, c.Revision)
+	tx.raisePeerShipped(c.DrainedThrough.GetEndVersion())
 	target.IsStopped = target.IsStopped || c.IsStopped
 	tx.finishFeedCommand(target)
 	return nil, nil
@@ -129,7 +130,7 @@ func (c *TrimFeed) apply(tx *transaction) (any, error) {
 		tx.buffers.key = makeFeedPageKey(tx.buffers.key[:0], c.Bucket, page.End)
 		tx.batch.Delete(tx.buffers.key)
 		if target.Head, target.HeadBytes = page.End, page.EndBytes; page.End > target.Start {
-			target.Floor = page.Highest
+			target.Floor, target.FloorRevision = page.Highest, page.Revision
 		}
 	}
 	tx.finishFeedCommand(target)

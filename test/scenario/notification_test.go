@@ -188,3 +188,77 @@ func TestNotificationsSurviveDeadTargetsAndAFailback(t *testing.T) {
 	waitForEvents("drained")
 	cluster.WaitUntil("status reports no dead target", func() bool { return !slices.ContainsFunc(readStatus().Problems, isDelayed) })
 }
+
+// notificationFixture has the bucket photos and the target hook, which no rule names yet.
+type notificationFixture struct {
+	*testcluster.Cluster
+	t      *testing.T
+	log    eventLog
+	isDown atomic.Bool
+}
+
+func startNotificationFixture(t *testing.T) *notificationFixture {
+	f := &notificationFixture{Cluster: testcluster.Start(t, devcluster.Options{ManualFailover: true}), t: t}
+	webhook := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if body, err := io.ReadAll(request.Body); err != nil || f.isDown.Load() {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		} else {
+			f.log.addMessage(t, body)
+		}
+	}))
+	t.Cleanup(webhook.Close)
+	f.RunCommand("notification-target", "add", "hook", "--webhook", webhook.URL)
+	require.NoError(t, f.NewClient(f.GetEndpoint()).MakeBucket(t.Context(), "photos", minio.MakeBucketOptions{}))
+	return f
+}
+
+// addRuleAndStopTarget makes the target refuse every message after the test event.
+func (f *notificationFixture) addRuleAndStopTarget() {
+	rule := notification.NewConfig(notification.NewArn("epochstore", "sqs", "", "", "hook"))
+	rule.AddEvents(notification.ObjectCreatedAll)
+	var configuration notification.Configuration
+	configuration.AddQueue(rule)
+	require.NoError(f.t, f.NewClient(f.GetEndpoint()).SetBucketNotification(f.t.Context(), "photos", configuration))
+	f.isDown.Store(true)
+}
+
+func (f *notificationFixture) putObject() {
+	require.Value(f.NewClient(f.GetEndpoint()).PutObject(f.t.Context(), "photos", "cat.jpg", strings.NewReader("cat"), 3, minio.PutObjectOptions{}))
+}
+
+func (f *notificationFixture) waitForUploadOrReconcile() {
+	f.isDown.Store(false)
+	f.WaitUntil("the target has the upload's event or a Reconcile message", func() bool {
+		events := f.log.listDistinctEvents()
+		return slices.Contains(events, "ObjectCreated:Put cat.jpg") || slices.Contains(events, "epochstore:Reconcile")
+	})
+}
+
+func TestStandbyThatMissedARuleLosesNoEventSilently(t *testing.T) {
+	t.Parallel()
+	f := startNotificationFixture(t)
+	f.StopCluster(topology.ClusterB)
+	f.addRuleAndStopTarget()
+	f.putObject()
+	f.BootCluster(topology.ClusterB)
+	f.WaitUntilDrained()
+	f.FailOver(topology.ClusterB)
+	f.waitForUploadOrReconcile()
+}
+
+func TestOldPrimaryReportsAChangeThatDrainedAfterARule(t *testing.T) {
+	t.Parallel()
+	f := startNotificationFixture(t)
+	f.RunCommand("bucket", "set", "photos", "--feed", "on")
+	f.CutLink()
+	f.putObject()
+	f.StopCluster(topology.ClusterA)
+	f.FailOver(topology.ClusterB)
+	f.WaitUntilRoutedTo(f.GetEndpoint(), topology.ClusterB)
+	f.addRuleAndStopTarget()
+	f.HealLink()
+	f.BootCluster(topology.ClusterA)
+	f.WaitUntilDrained()
+	f.FailOver(topology.ClusterA)
+	f.waitForUploadOrReconcile()
+}

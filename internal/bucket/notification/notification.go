@@ -6,6 +6,8 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+
+	"github.com/epochstore/epochstore/internal/object"
 )
 
 // MaxRuleCount is the number of rules that one bucket can have.
@@ -42,8 +44,14 @@ type Rule struct {
 	Events  []string `json:"events"`             // Such as "s3:ObjectCreated:*".
 	Prefix  string   `json:"prefix,omitempty"`
 	Suffix  string   `json:"suffix,omitempty"`
-	// Revision is the catalog revision since which the bucket's rules have named Target. No earlier event is delivered.
-	Revision uint64 `json:"revision,omitempty"`
+	Start
+}
+
+// Start is the moment since which the bucket's rules have named a target. Its deliveries begin there.
+type Start struct {
+	Revision          uint64       `json:"revision,omitempty"` // Of the catalog.
+	Epoch             object.Epoch `json:"epoch,omitempty"`
+	HasUndrainedEpoch bool         `json:"has_undrained_epoch,omitempty"`
 }
 
 // Rules is the notification configuration of a bucket.
@@ -115,12 +123,12 @@ func (r Rules) Validate() error {
 	return nil
 }
 
-// FindRevision returns the Revision of the rules for target, or zero if there are none.
-func (r Rules) FindRevision(target string) uint64 {
+// FindStart returns the Start of the rules for target, or zero if there are none.
+func (r Rules) FindStart(target string) Start {
 	if index := slices.IndexFunc(r, func(rule Rule) bool { return rule.Target == target }); index >= 0 {
-		return r[index].Revision
+		return r[index].Start
 	}
-	return 0
+	return Start{}
 }
 
 // ListTargets returns the distinct targets in order.

@@ -114,9 +114,6 @@ func listEventNames(entry *feed.Entry) (names []notification.EventName) {
 func (s *subscription) makeRecords(bucket *control.Bucket, changes []feed.Change) (records []record) {
 	for index := range changes {
 		change := &changes[index]
-		if change.Revision < s.key.revision {
-			continue
-		}
 		key := change.Entry.Key.GetObjectKey().Name
 		for _, name := range listEventNames(&change.Entry) {
 			for _, rule := range bucket.Notifications {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/base/wait"
+	"github.com/epochstore/epochstore/internal/bucket/notification"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/maintenance"
 	"github.com/epochstore/epochstore/internal/multiraft"
@@ -145,10 +146,11 @@ type worker struct {
 
 // subscriptionKey holds everything that is constant in a subscription.
 type subscriptionKey struct {
-	bucket           object.BucketID
-	feedID, revision uint64
-	target           string
-	epoch            object.Epoch
+	bucket object.BucketID
+	feedID uint64
+	start  notification.Start
+	target string
+	epoch  object.Epoch
 }
 
 // Run implements maintenance.Worker.
@@ -172,7 +174,7 @@ func (w *worker) updateSubscriptions(ctx context.Context, configuration *control
 	for bucket := range configuration.IterateFeedBuckets() {
 		for _, target := range bucket.Notifications.ListTargets() {
 			if configuration.NotificationTargets[target] != nil && configuration.GetPrimary() == w.options.Cluster {
-				bucketNames[subscriptionKey{bucket.ID, bucket.FeedID, bucket.Notifications.FindRevision(target), target, configuration.Epoch}] = bucket.Name
+				bucketNames[subscriptionKey{bucket.ID, bucket.FeedID, bucket.Notifications.FindStart(target), target, configuration.Epoch}] = bucket.Name
 			}
 		}
 	}

@@ -66,7 +66,7 @@ type subscription struct {
 func newSubscription(w *worker, key subscriptionKey, bucketName string, cancel context.CancelFunc) *subscription {
 	s := &subscription{worker: w, key: key, cancel: cancel, status: Status{Bucket: bucketName, Target: key.target}}
 	log := w.Shard.OpenFeed(key.bucket)
-	if stored := log.FindDelivery(key.target); log.ID == key.feedID && stored.Revision == key.revision {
+	if stored := log.FindDelivery(key.target); log.ID == key.feedID && stored.Revision == key.start.Revision {
 		s.delivery = stored
 	}
 	s.nextIndex = log.Tail
@@ -123,7 +123,7 @@ func (s *subscription) deliverBatch(ctx context.Context) (isCaughtUp bool, err e
 		return false, errNotReady
 	}
 	next := feed.Delivery{
-		Target: s.key.target, Revision: s.key.revision, Epoch: s.key.epoch, Cluster: s.options.Cluster,
+		Target: s.key.target, Revision: s.key.start.Revision, Epoch: s.key.epoch, Cluster: s.options.Cluster,
 		Incarnations: max(s.delivery.Incarnations, feedrpc.SumIncarnations(configuration, s.ID)),
 	}
 	query := feed.Query{
@@ -133,7 +133,7 @@ func (s *subscription) deliverBatch(ctx context.Context) (isCaughtUp bool, err e
 	isRestored := s.delivery.Cluster != 0 && next.Incarnations > s.delivery.Incarnations
 	if s.delivery.Cluster == 0 {
 		// This read only finds the position, so that a target that is dead from the start still learns of a gap.
-		query.Start, query.Position.Index, query.MaxCount = feed.StartAtRevision, s.key.revision, 0
+		query.Start, query.Position.Index, query.MaxCount = feed.StartAtRevision, s.key.start.Revision, 0
 	} else if s.delivery.Cluster == s.options.Cluster && !isRestored {
 		query.Start = feed.StartAtIndex
 	}
@@ -153,8 +153,8 @@ func (s *subscription) deliverBatch(ctx context.Context) (isCaughtUp bool, err e
 	}
 	records := s.makeRecords(bucket, batch.Changes)
 	messages := encodeRecords(destination, records)
-	if isRestored || batch.Gap != feed.GapNone {
-		reason := fmt.Sprintf("events of shard %d have expired, or the shard was restored, rebuilt or started its feed late", s.ID)
+	if isRestored || s.delivery.Cluster == 0 && s.mayHaveMissedStart() || batch.Gap != feed.GapNone {
+		reason := fmt.Sprintf("events of shard %d have expired, or the shard was restored or rebuilt, or missed the start of its feed or of the rule", s.ID)
 		messages = append([][]byte{encodeNotice("epochstore:Reconcile", bucket.Name, reason, s.options.Now())}, messages...)
 	}
 	if len(messages) > 0 {
@@ -172,6 +172,16 @@ func (s *subscription) deliverBatch(ctx context.Context) (isCaughtUp bool, err e
 	return batch.LagCount == 0, nil
 }
 
+// mayHaveMissedStart reports whether the entries from the rules' revision on may lack a change that became readable after it.
+func (s *subscription) mayHaveMissedStart() bool {
+	start := s.key.start
+	if start.Epoch == s.key.epoch { // This primary started its feed before it acknowledged the rules.
+		return false
+	}
+	// A change that was undrained then precedes that revision in the feed of its own cluster.
+	return start.HasUndrainedEpoch || s.Shard.OpenFeed(s.key.bucket).FloorRevision >= start.Revision
+}
+
 // recordProgress logs s.delivery in both clusters. An unreachable peer delays neither the deliveries nor this cluster's record.
 func (s *subscription) recordProgress(ctx context.Context) {
 	var clusters sync.WaitGroup
@@ -182,9 +192,10 @@ func (s *subscription) recordProgress(ctx context.Context) {
 			for recordedAt := time.Now(); wait.Sleep(ctx, recordInterval) == nil; {
 				command := &shard.RecordDelivery{Bucket: s.key.bucket, ID: s.key.feedID}
 				s.updateProgress(func() { command.Delivery = s.delivery })
-				// Seen rises with every write to the shard, so it alone is rarely worth a command.
+				// Seen rises with every write to the shard, so it alone is rarely worth a command. An unchanged
+				// position is repeated too, because a shard that has yet to start its feed ignores the command.
 				isDue := command.Delivery.Position.Index != recorded.Position.Index || recorded.Epoch == 0 || time.Since(recordedAt) >= idleInterval
-				if command.Delivery.Epoch == s.key.epoch && command.Delivery != recorded && isDue &&
+				if command.Delivery.Epoch == s.key.epoch && isDue &&
 					s.options.Router.Propose(ctx, shardrpc.Address{Cluster: cluster, Shard: s.ID}, command) == nil {
 					recorded, recordedAt = command.Delivery, time.Now()
 				}

@@ -8,10 +8,17 @@ import (
 	"github.com/epochstore/epochstore/internal/feed"
 	"github.com/epochstore/epochstore/internal/feed/feedrpc"
 	"github.com/epochstore/epochstore/internal/gateway"
+	"github.com/epochstore/epochstore/internal/s3/s3error"
 )
 
 // listChanges serves GET /bucket?changes, an extension of S3.
 func listChanges(r *request) error {
+	// A policy may have allowed the request because of one of these, which would not restrict the events.
+	for _, name := range [...]string{"delimiter", "max-keys"} {
+		if r.Query.Get(name) != "" {
+			return s3error.New(s3error.InvalidArgument, "The change feed does not support the parameter %s.", name)
+		}
+	}
 	if r.bucket.IsVersioned() {
 		if err := r.authorizeAccess(access{action: policy.ListBucketVersions}); err != nil {
 			return err

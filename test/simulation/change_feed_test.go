@@ -197,6 +197,14 @@ func TestFeedRevealsOnlyWhatItsConsumerMayRead(t *testing.T) {
 	})
 }
 
+// A policy's conditions on these parameters would otherwise allow a request that they do not restrict.
+func TestFeedRefusesTheLimitsOfAListing(t *testing.T) {
+	runFeedTest(t, func(f versionFixture) {
+		f.requireChangesError(http.StatusBadRequest, "InvalidArgument", "delimiter", "/")
+		f.requireChangesError(http.StatusBadRequest, "InvalidArgument", "start", "inventory", "max-keys", "1")
+	})
+}
+
 func TestRebuildAsksConsumersForAnInventory(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -306,5 +307,31 @@ func TestInventoryListsEveryVersionAndContinuesWithChanges(t *testing.T) {
 		requireInventory(events)
 		f.putResource("later", "", "")
 		f.requireEvents(topology.ClusterA, cursor, "put later client latest")
+	})
+}
+
+func TestForwardedRequestForChangesReturnsOnlyShippedEvents(t *testing.T) {
+	runFeedTest(t, func(f versionFixture) {
+		require.Value(f.operator.Submit(f.t.Context(), control.BeginEpoch{Cluster: topology.ClusterB, Reason: control.ReasonSwitchover}))
+		require.Value(f.operator.WaitUntil(f.t.Context(), func(c *control.Configuration) bool { return c.Forwarding }))
+		time.Sleep(500 * time.Millisecond)               // Every node has adopted the epoch.
+		f.setDiskLatency(topology.ClusterA, time.Minute) // It stands for a body that needs long on the link.
+		defer f.setDiskLatency(topology.ClusterA, 0)
+		f.sendToClusterB(s3client.Request{Method: http.MethodPut, Key: "key", Body: []byte("content")})
+
+		f.client.Timeout = time.Minute
+		client := require.Value(s3client.New(f.config.GetEndpoints(topology.ClusterA)[0], f.client))
+		defer client.CloseIdleConnections()
+		var requests sync.WaitGroup
+		for _, start := range []string{"oldest", "inventory"} {
+			requests.Go(func() {
+				request, response := makeChangesRequest("start", start), new(s3client.Response)
+				request.Bucket = "simulation"
+				if err := client.Do(&request, response); err != nil || strings.Contains(string(response.Body), `"key":"key"`) {
+					f.t.Errorf("start=%s on the old primary returned %s (error: %v), expected no event that it cannot read once it stops forwarding", start, response.Body, err)
+				}
+			})
+		}
+		requests.Wait()
 	})
 }

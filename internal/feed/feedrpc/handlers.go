@@ -16,16 +16,27 @@ import (
 // waitTimeout is below the delay after which a shardrpc.Router probes for another leader.
 const waitTimeout = 300 * time.Millisecond
 
-func handleRead(request shardrpc.Request) error {
+func (s *Service) handleRead(request shardrpc.Request) error {
 	var query feed.Query
 	if _, err := query.UnmarshalMsg(request.Payload); err != nil {
 		return fmt.Errorf("decode the query of a feed: %w", err)
 	}
 	batch, err := ReadBatch(request.Shard, &query)
-	if err == nil {
-		request.Reply(codec.Encode(&batch))
+	if err != nil {
+		return err
 	}
-	return err
+	return s.sendChanges(request, batch.Changes, codec.Encode(&batch))
+}
+
+// sendChanges sends reply, which holds changes, once the caller's cluster can read them.
+func (s *Service) sendChanges(request shardrpc.Request, changes []feed.Change, reply []byte) error {
+	return s.options.Server.ReplyToRead(request, func(yield func(object.Key) bool) {
+		for index := range changes {
+			if !yield(changes[index].Entry.Key) {
+				return
+			}
+		}
+	}, reply)
 }
 
 // ReadBatch answers query from the applied state of replica.
@@ -99,16 +110,16 @@ func handleWait(request shardrpc.Request) {
 	}()
 }
 
-func handleReadInventory(request shardrpc.Request) error {
+func (s *Service) handleReadInventory(request shardrpc.Request) error {
 	var query feed.InventoryQuery
 	if _, err := query.UnmarshalMsg(request.Payload); err != nil {
 		return fmt.Errorf("decode the query of an inventory: %w", err)
 	}
 	batch, err := readInventory(request.Shard, &query)
-	if err == nil {
-		request.Reply(codec.Encode(&batch))
+	if err != nil {
+		return err
 	}
-	return err
+	return s.sendChanges(request, batch.Changes, codec.Encode(&batch))
 }
 
 func readInventory(replica *shard.Shard, query *feed.InventoryQuery) (batch feed.InventoryBatch, err error) {

@@ -46,8 +46,8 @@ type Service struct {
 // Start registers the handlers, and runs a worker for each shard that the node leads.
 func Start(options Options) *Service {
 	s := &Service{options: options}
-	options.Server.HandleBulkRead(methodRead, handleRead)
-	options.Server.HandleBulkRead(methodReadInventory, handleReadInventory)
+	options.Server.HandleBulkRead(methodRead, s.handleRead)
+	options.Server.HandleBulkRead(methodReadInventory, s.handleReadInventory)
 	options.Server.Handle(methodWait, handleWait)
 	s.runner = maintenance.StartRunner(maintenance.RunnerOptions[*worker]{
 		Host: options.Host, Logger: options.Logger,

@@ -2,6 +2,7 @@ package shardrpc
 
 import (
 	"cmp"
+	"iter"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/object"
@@ -41,6 +42,21 @@ func observeRead(replica *shard.Shard, readKey object.Key, record *object.Record
 		return key.IsObjectOrVersion() && key.GetObjectKey() == readKey.GetObjectKey()
 	}
 	return []observation{{shard: replica, version: version, includesKey: includesKey}}, err
+}
+
+// makeKeyFilter returns an observation.includesKey for keys. A key of an object or a version stands for that object's whole unit.
+func makeKeyFilter(keys iter.Seq[object.Key]) func(object.Key) bool {
+	findUnit := func(key object.Key) object.Key {
+		if key.IsInUnit() {
+			return key.GetObjectKey()
+		}
+		return key
+	}
+	included := map[object.Key]bool{}
+	for key := range keys {
+		included[findUnit(key)] = true
+	}
+	return func(key object.Key) bool { return included[findUnit(key)] }
 }
 
 // observeUpload returns the observation of a listing of an upload's parts. A completed upload ends on the peer only with the arrival of its object.
@@ -102,6 +118,22 @@ func (o *observation) isDeferred(priority shard.Priority) (bool, error) {
 // isForwarded reports whether a read comes from a node of the other cluster.
 func (s *Server) isForwarded(from topology.NodeID) bool {
 	return from.GetSite() == s.transport.GetSelf().GetSite().GetPeer()
+}
+
+// ReplyToRead answers a read that reveals the state of keys. If it was forwarded, the reply waits until their changes have been shipped.
+func (s *Server) ReplyToRead(request Request, keys iter.Seq[object.Key], reply []byte) error {
+	var observed []observation
+	if s.isForwarded(request.From) {
+		version, err := request.Shard.ReadVersion()
+		if err != nil {
+			return err
+		}
+		observed = []observation{{shard: request.Shard, version: version, includesKey: makeKeyFilter(keys)}}
+	}
+	return s.replyOnceShipped(request, observed, func() error {
+		request.Reply(reply)
+		return nil
+	})
 }
 
 // replyOnceShipped calls reply on a worker when everything in observed has been

@@ -53,12 +53,7 @@ func (s *Server) handleAwaitShipping(request Request) (err error) {
 			return err
 		}
 	}
-	observed := observation{shard: request.Shard, version: wait.Version, dirtyTail: wait.DirtyTail, includesKey: func(key object.Key) bool {
-		if key.IsInUnit() {
-			key = key.GetObjectKey()
-		}
-		return slices.Contains(wait.Keys, key)
-	}}
+	observed := observation{shard: request.Shard, version: wait.Version, dirtyTail: wait.DirtyTail, includesKey: makeKeyFilter(slices.Values(wait.Keys))}
 	var poll func(Request) error
 	poll = func(request Request) error {
 		// The incarnation is read first, so that nothing that went to its predecessor counts.

@@ -54,17 +54,18 @@ local function get_time_seconds()
     return now.sec + now.usec / 1e6
 end
 
-local next_release_at, thread_count = 0, nil
+local last_slot, thread_count = 0, nil
 
--- Spaces the calls of this thread so that all threads together return at most once per release_interval_seconds.
+-- Returns at most once per release_interval_seconds in all threads together. They share no state, so they take the intervals in turn.
 local function wait_for_release()
+    if release_interval_seconds == 0 then
+        return
+    end
     thread_count = thread_count or core.get_info().Nbthread
     local now = get_time_seconds()
-    local release_at = math.max(now, next_release_at)
-    next_release_at = release_at + release_interval_seconds * thread_count
-    if release_at > now then
-        core.msleep(math.ceil((release_at - now) * 1000))
-    end
+    local first_slot = math.max(last_slot + 1, math.ceil(now / release_interval_seconds))
+    last_slot = first_slot + (core.thread - first_slot) % thread_count
+    core.msleep(math.ceil((last_slot * release_interval_seconds - now) * 1000))
 end
 
 -- Holds a request until a node is primary. Sets txn.may_be_abandoned

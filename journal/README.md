@@ -153,6 +153,9 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [record-16](bug-record-16.md) | PROMISE | open | `TestForwardedReadOutlastsSlowShipping` (test/simulation) |
 | [record6-01-late](bug-record6-01-late.md) | PROMISE | open | `TestBucketChangeIsAcknowledgedWithinItsEpoch` (test/simulation) |
 | [sdk-01-large-upload](bug-sdk-01-large-upload.md) | PROMISE | open | `TestRefusedLargeUploadIsRepeated` (internal/deploy) |
+| [feed8-03](bug-feed8-03.md) | PROMISE | fixed | `TestForwardedRequestForChangesReturnsOnlyShippedEvents` (test/simulation) |
+| [feed8-01](bug-feed8-01.md) | PROMISE | fixed | `TestStandbyThatMissedARuleLosesNoEventSilently`, `TestOldPrimaryReportsAChangeThatDrainedAfterARule` (test/scenario) |
+| [feed8-02](bug-feed8-02.md) | SECURITY | fixed | `TestFeedRefusesTheLimitsOfAListing` (test/simulation) |
 | [ci-large-catalog](bug-ci-large-catalog.md) | PROMISE | fixed | `TestLargeCatalogDoesNotStopObjectWrites` (test/operation) |
 | [drain8-01](bug-drain8-01.md) | PROMISE | fixed | `TestBodiesOfAbandonedPacksShipInOrder` (internal/replication) |
 | [storage8-01](bug-storage8-01.md) | PROMISE | fixed | `TestLeaderWithOnlyUnfinishedJobsYieldsToAFasterReplica` (internal/replication/builder) |

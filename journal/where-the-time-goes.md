@@ -10,34 +10,36 @@ Twice a second, every node's `/proc/stat`, `/proc/diskstats`, interface counters
 The machines share their hosts, and their traffic passes through user-space tunnels that use their cores. Each column is one run, on its own set of machines.
 
 **The limit.** The backlog has 35.9 GB of bodies that nothing supersedes. With a 7 + 3 code each of 40 receivers must take in 1.28 GB. Just before the run, plain TCP from all senders carried
-316 MB/s into the mean receiver (161 to 348), of which users' writes need 13. That is 4.2 s, and the restart adds 0.9 s. Processors and disks are further from their limits than that.
+316 MB/s into the mean receiver (161 to 348), of which users' writes need 13. That is 4.2 s, and the restart adds 0.9 s. Before the second run it carried 256 MB/s (104 to 349), which gives 5.2 s. Processors and disks are further from their limits than that.
 
 ## Results
 
-| | e69082c2 |
-|---|---|
-| **Drain, and the limit** | **42.7 s; 5.1 s** |
-| Violations; failed requests | 0; 0 |
-| Seconds until half of the machines, 90% and the last had: | |
-| - elected their leaders | 0.7, 1.0, 1.1 |
-| - shipped 1% | 4.3, 5.9, 6.6 |
-| - shipped half | 16.9, 23.8, 26.7 |
-| - shipped everything | 26.5, 33.8, 42.7 |
-| Long tail | 8.9 s |
-| Deletes and ACL changes durable | 42.7 s |
-| Write, median and p99, before; during (ms) | 17, 206; 26, 126 |
-| Read without a pull, likewise | 10, 130; 12, 114 |
-| Request with a pull (ms); their share | 80, 217; 2.4% |
-| The median receiver, until 90% had finished: | |
-| - cores computing (before the restart); stolen; idle | 51% (37%); 3%; 43% |
-| - received from nodes; sent (MB/s) | 87; 65 |
-| - disk busy; written (MB/s) | 30%; 73 |
-| The median sender: | |
-| - cores computing; stolen; idle | 24%; 2%; 72% |
-| - sent (MB/s); disk busy | 40; 15% |
-| What a sender's batches wait for | 97% the peer's answer, with a full window; 3% the link's credit |
-| What they wait for on the receiver | 81% their pack's write; 15% the Raft commit; 4% the scheduler |
-| Why the last were last | A slower machine. Every shard had 140,000 objects. The last five shards' receiving leaders had 13 to 21% of their time stolen |
+The second column has corrections first, sender-built packs, the governor and generators that route to leaders. **Its machines were much slower**: the hosts took 22% of the median receiver's time, against 3%. So the columns are no alternating comparison.
+
+| | e69082c2 | de58c859 |
+|---|---|---|
+| **Drain, and the limit** | **42.7 s; 5.1 s** | **39.6 s; 6.1 s** |
+| Violations; failed requests | 0; 0 | 0; 0 |
+| Seconds until half of the machines, 90% and the last had: | | |
+| - elected their leaders | 0.7, 1.0, 1.1 | 0.9, 1.8, 2.3 |
+| - shipped 1% | 4.3, 5.9, 6.6 | 1.6, 3.3, 4.8 |
+| - shipped half | 16.9, 23.8, 26.7 | 15.3, 32.6, 36.3 |
+| - shipped everything | 26.5, 33.8, 42.7 | 22.6, 34.6, 39.6 |
+| Long tail | 8.9 s | 5.0 s |
+| Deletes and ACL changes durable; stale window | 42.7 s; 0.9 s | 11.9 s; 3.1 s |
+| Write, median and p99, before; during (ms) | 17, 206; 26, 126 | 17, 119; 30, 283 |
+| Read without a pull, likewise | 10, 130; 12, 114 | 8, 93; 11, 128 |
+| Request with a pull (ms); their share | 80, 217; 2.4% | 100, 614; 0.6% |
+| The median receiver, until 90% had finished: | | |
+| - cores computing (before the restart); stolen; idle | 51% (37%); 3%; 43% | 41% (30%); 22%; 34% |
+| - received from nodes; sent (MB/s) | 87; 65 | 82; 49 |
+| - disk busy; written (MB/s) | 30%; 73 | 43%; 79 |
+| The median sender: | | |
+| - cores computing; stolen; idle | 24%; 2%; 72% | 23%; 12%; 62% |
+| - sent (MB/s); disk busy | 40; 15% | 55; 18% |
+| What a sender's batches wait for | 97% the peer's answer, with a full window; 3% the link's credit | 60% their pack's write; 29% the peer's answer; 11% their turn on the plain route |
+| What they wait for on the receiver | 81% their pack's write; 15% the Raft commit; 4% the scheduler | 74% a pack of the plain route; 17% the Raft commit; 9% the scheduler |
+| Why the last were last | A slower machine. Every shard had 140,000 objects. The last five shards' receiving leaders had 13 to 21% of their time stolen | Waiting for others. About ten shards fell back to the plain route, where their packs queued behind repairs |
 
 ## What follows from it
 
@@ -47,3 +49,10 @@ The first four seconds go to the reverse catch-up of 1.4 million objects. The no
 A slice of 2 x 5 machines, three of whose receivers lost about 25% of their time to their hosts, took 74 s with a third of its cores idle. So slow machines cost far more than their share.
 
 The baseline's p99 is no healthy one: a receiver had half of its time stolen, and its commits took 73 ms on average, against 6.5 ms on the median node.
+
+**At de58c859 they still wait, for each other.** These stand in the way, largest first:
+
+1. A pack waits for the slowest of its ten fragments, which holds the drain at 1.7 GB/s from second 6 to 21. On about 15 receivers with slow syncs, 14 to 51 fragments queued for the disk's elastic share, because the governor swung between 1 and 32. The others had under one. Builders place fragments without regard to that.
+2. 2,955 of 4,150 packs left out a late fragment. The primary repaired 3,070 packs during the drain, in a class above it, and read 24.9 GB for that: about half of what it sent.
+3. 8% of the bodies took the plain route, probably after a false finding of a scarce link, which logs nothing. Those shards moved only when the repairs ended. One leader committed 17 MB in 33 s, and then 115,000 objects a shard in 6 s.
+4. Users' writes waited in the replication stage, whose mean rose from 9 to over 30 ms with the drain's inflow. Only means were sampled.

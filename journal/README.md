@@ -159,6 +159,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [ci-large-catalog](bug-ci-large-catalog.md) | PROMISE | fixed | `TestLargeCatalogDoesNotStopObjectWrites` (test/operation) |
 | [drain8-01](bug-drain8-01.md) | PROMISE | fixed | `TestBodiesOfAbandonedPacksShipInOrder` (internal/replication) |
 | [storage8-01](bug-storage8-01.md) | PROMISE | fixed | `TestLeaderWithOnlyUnfinishedJobsYieldsToAFasterReplica` (internal/replication/builder) |
+| [restore8-01](bug-restore8-01.md) | PROMISE | fixed | `TestRestoreAfterFailoverReleasesOnlyHeldCopiesWithoutBodies` (test/simulation) |
 | [access8-01](bug-access8-01.md) | SECURITY | fixed | `TestUndoExposesNoUnshippedKeyWhoseTagsWereEdited`, `TestUndoExposesNoKeyWhoseEditedCopyWasEvicted` (test/simulation) |
 | [fix20-03-replaced](bug-fix20-03-replaced.md) | HANG | fixed | `TestMergeReadsFewVersionsAboveCopiedNullVersion` (internal/shard) |
 | [strict-copy-tags](bug-strict-copy-tags.md) | SECURITY | fixed | `TestSelfCopyArrivesWithTheTagsThatAStrictEditGaveItsSource` (test/keysearch) |

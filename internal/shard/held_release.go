@@ -21,7 +21,7 @@ type ReleaseHeld struct {
 	// EvictedAt is zero if the copies have expired. Otherwise they make room for live bodies, and it is the time in Unix milliseconds.
 	EvictedAt int64
 	// IsRedundant narrows the release to the copies whose bytes are their object's current content again, as after an undo.
-	// They have neither expired nor count as evicted.
+	// They have neither expired nor count as evicted. The same holds for the copies that a restore has lost, so it sets this too.
 	IsRedundant bool
 }
 

@@ -13,7 +13,7 @@ const packGroupCount = 7
 // replaceLostBodies checks the packs of the next rows. The lost entries of the log may have
 // rewritten or moved any pack, and the lost disks may have held too many of its fragments.
 func (r *reconciler) replaceLostBodies(ctx context.Context) (isDone bool, err error) {
-	copier := healing.Copier{Leader: r.Leader, Cluster: r.options.Cluster, Router: r.options.Router, Writer: r.writer}
+	copier := r.newCopier()
 	lost, next, err := copier.FindLostBodies(r.nextRow, func(number uint64) bool {
 		return number%packGroupCount != r.packGroup || r.isPackReadable(ctx, number)
 	})
@@ -27,6 +27,10 @@ func (r *reconciler) replaceLostBodies(ctx context.Context) (isDone bool, err er
 		r.packGroup++
 	}
 	return r.packGroup == packGroupCount, nil
+}
+
+func (r *reconciler) newCopier() *healing.Copier {
+	return &healing.Copier{Leader: r.Leader, Cluster: r.options.Cluster, Router: r.options.Router, Writer: r.writer}
 }
 
 // isPackReadable reports whether each data fragment of a pack exists or can be decoded.

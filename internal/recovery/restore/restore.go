@@ -3,7 +3,8 @@
 // A restored shard starts from a replica that may lack the end of its log. The peer copies every
 // record to it, as it does to a rebuilt cluster. That copy cannot carry the deletes whose tombstones
 // the peer has collected, so the shard then asks the peer about each of its objects and retained copies. It
-// fetches the bodies whose packs are gone, and waits for the writes that the peer has made until then. Only then does it serve.
+// fetches the bodies whose packs are gone, waits for the writes that the peer has made until then, and releases the held
+// copies whose bodies neither cluster has. Only then does it serve.
 //
 // The shards of a cluster with a control.Cluster.ForcedIncarnation take the same steps while they serve.
 package restore
@@ -105,6 +106,7 @@ type reconciler struct {
 
 	nextKey       object.Key
 	nextRetained  []byte
+	nextHeld      []byte
 	nextRow       shard.BodyKey
 	packGroup     uint64
 	readablePacks map[uint64]bool // By number.
@@ -118,7 +120,7 @@ func (r *reconciler) Run(ctx context.Context) {
 	ctx = scheduler.WithClass(ctx, scheduler.ClassRepair)
 	r.writer, r.readablePacks = r.NewPackWriter(r.options.Packs, r.incarnation), map[uint64]bool{}
 	stages := []func(context.Context) (isDone bool, err error){
-		r.applyCollectedDeletes, r.deletePurgedCopies, r.adoptStableVersion, r.replaceLostBodies, r.awaitPeerWrites, r.finishRestore,
+		r.applyCollectedDeletes, r.deletePurgedCopies, r.adoptStableVersion, r.replaceLostBodies, r.awaitPeerWrites, r.releaseLostHeldCopies, r.finishRestore,
 	}
 	for len(stages) > 0 && ctx.Err() == nil {
 		switch isDone, err := stages[0](ctx); {

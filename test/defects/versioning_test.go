@@ -5,12 +5,13 @@ package defects_test
 import "testing"
 
 var currentVersionIgnoresMarkers = patch{
-	"internal/shard/version_read.go", "var null recordRow\n", `row.Record = object.Record{}
+	"internal/shard/version_read.go", "if isLoaded, err := s.loadCurrentWithoutSnapshot(row, key); isLoaded || err != nil {", `if source, release, err := s.openSnapshot(); err == nil {
+defer release()
+row.Record = object.Record{}
 _ = s.scanNamedVersions(source, key, func(record *object.Record) bool {
 	return !record.HasContent() || row.load(source.view, key.MakeVersionKey(record.GetPosition())) != nil
 })
-var null recordRow
-`,
+err = source.loadNullIfCurrent(row, key)`,
 }
 
 var grantReachesNoncurrentVersions = patch{

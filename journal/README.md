@@ -47,6 +47,7 @@ time, so its names and figures may be out of date. The [manual](../README.md#doc
 | [rate-cliffs](rate-cliffs.md) | Backlogs that shipped slower than steady replication |
 | [slow-nodes](slow-nodes.md) | Detecting a slow node, and moving its work |
 | [elastic-share](elastic-share.md) | Why users suffered on one machine, and background work that follows their latency |
+| [saturated-machine](saturated-machine.md) | Background work that yields while a machine has more runnable threads than cores |
 | [late-replicas](late-replicas.md) | Committing without a replica that is consistently late, and slow failure domains |
 | [leader-routing](leader-routing.md) | How the load balancer learns each key's leader |
 | [request-routing](request-routing.md) | Leaving a silent leader without a retry storm |

@@ -164,6 +164,9 @@ func (a *applier) run() {
 
 // applyEntries answers the users who await task before it applies the entries behind theirs.
 func (a *applier) applyEntries(task applyTask) error {
+	if group := a.replica.group; task.entries[0].isEvicted() && !group.id.IsControl() && !group.isLeading() {
+		defer group.host.options.Scheduler.BeginReplay(a.replica.ctx)()
+	}
 	count := len(task.entries)
 	for count > 0 && !isUserEntry(task.entries[count-1].proposals) {
 		count--

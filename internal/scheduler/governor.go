@@ -70,6 +70,9 @@ func (s *Scheduler) ObserveSyncLatency(latency time.Duration) {
 func (s *Scheduler) GetSlowdowns() (processors, disks float64) {
 	processors = s.writeGovernor.getSlowdown()
 	disks = max(processors, s.syncGovernor.getSlowdown())
+	if s.saturation.isSaturated() { // Other processes cause most of the delay.
+		processors, disks = min(processors, lastingSlowdown), max(s.syncGovernor.getSlowdown()/lastingSlowdown, 1)
+	}
 	if s.isFlushBehind.Load() {
 		processors = maxSlowdown
 	}

@@ -32,6 +32,9 @@ type Scheduler struct {
 	writeGovernor, syncGovernor governor
 	isFlushBehind               atomic.Bool
 
+	saturation       saturation
+	batches, replays timeShare // They follow saturation.
+
 	network     *network
 	processors  timeShare
 	commandCost atomic.Int64 // The time that a recent elastic command took to apply.
@@ -49,6 +52,8 @@ func New() *Scheduler {
 	s := &Scheduler{startTime: time.Now(), peers: map[topology.NodeID]*Resource{}}
 	s.network = newNetwork(s)
 	s.processors.initialize(s.getElasticProcessorCount, &s.writeGovernor)
+	s.batches.initialize(s.getBatchCapacity)
+	s.replays.initialize(s.getReplayCapacity)
 	return s
 }
 
@@ -66,9 +71,9 @@ func (s *Scheduler) ObserveDrain() {
 func (s *Scheduler) IsDraining() bool { return int64(time.Since(s.startTime)) < s.drainEndAt.Load() }
 
 // mustYield reports whether class is elastic, so that nothing waits for it, and the node has users.
-func (s *Scheduler) mustYield(class Class) bool {
-	return class >= ClassRepair && int64(time.Since(s.startTime)) < s.idleAt.Load()
-}
+func (s *Scheduler) mustYield(class Class) bool { return class >= ClassRepair && s.hasUsers() }
+
+func (s *Scheduler) hasUsers() bool { return int64(time.Since(s.startTime)) < s.idleAt.Load() }
 
 // GetPeer returns the resource that stands for the network path to node.
 func (s *Scheduler) GetPeer(node topology.NodeID) *Resource {

@@ -1,0 +1,77 @@
+package scheduler
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/testutil/require"
+)
+
+const (
+	// stolenMachineLoad has one thread on every core, however much of their time the host takes.
+	stolenMachineLoad, saturatedMachineLoad = 1, 3
+	testOperationCount                      = 1000
+)
+
+func expectElapsed(t *testing.T, situation string, start time.Time, expected time.Duration) {
+	t.Helper()
+	if elapsed := time.Since(start); (elapsed - expected).Abs() > expected/10 {
+		t.Errorf("%s: took %v, expected %v", situation, elapsed, expected)
+	}
+}
+
+func TestBatchesWaitOnlyOnASaturatedMachine(t *testing.T) {
+	for name, test := range map[string]struct {
+		class    Class
+		load     float64
+		slowdown int
+	}{
+		"drain on a stolen machine":     {ClassDrain, stolenMachineLoad, 0},
+		"drain on a saturated machine":  {ClassDrain, saturatedMachineLoad, maxBatchSlowdown},
+		"ingest on a saturated machine": {ClassIngest, saturatedMachineLoad, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s, start := New(), time.Now()
+			s.saturation.observeLoad(test.load)
+			for range testOperationCount {
+				require.NoError(t, s.AdmitBatch(WithClass(t.Context(), test.class)))
+			}
+			expectElapsed(t, name, start, testOperationCount*SliceDuration*time.Duration(2*test.slowdown)/time.Duration(getThreadCount()))
+		})
+	}
+}
+
+func TestReplayWaitsOnlyWithoutUsers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, start := New(), time.Now()
+		s.saturation.observeLoad(saturatedMachineLoad)
+		s.replays.initialize(func() float64 { return 0.5 })
+		runReplays := func() {
+			for range testOperationCount {
+				endReplay := s.BeginReplay(t.Context())
+				time.Sleep(SliceDuration)
+				endReplay()
+			}
+		}
+		runReplays()
+		expectElapsed(t, "without users", start, 2*testOperationCount*SliceDuration)
+		s.idleAt.Store(int64(time.Hour))
+		start = time.Now()
+		runReplays()
+		expectElapsed(t, "with users", start, testOperationCount*SliceDuration)
+	})
+}
+
+func TestSaturationBoundsTheGovernorUntilItEnds(t *testing.T) {
+	s := newSchedulerWithBaseline(testBaseline)
+	runIntervals(s, time.Second, true, fixLatency(time.Second))
+	s.saturation.observeLoad(saturatedMachineLoad)
+	processors, _ := s.GetSlowdowns()
+	expectSlowdown(t, "on a saturated machine", processors, lastingSlowdown, lastingSlowdown)
+	for range 4 * loadSampleCount {
+		s.saturation.observeLoad(stolenMachineLoad)
+	}
+	processors, _ = s.GetSlowdowns()
+	expectSlowdown(t, "after the saturation", processors, maxSlowdown, maxSlowdown)
+}

@@ -1,0 +1,43 @@
+# Background work yields on a saturated machine
+
+## Problem
+
+With 2 x 20 nodes on 32 cores, the [governor](elastic-share.md) and the packed route raised a drain's write p99 to 1.0 to 2.4 s. The old primary has no users, so nothing limited it,
+and the packed route's windows are too deep for the receiver's slowdown to reach the sender.
+
+## Where the time went
+
+The old primary takes 15 or 16 cores in each of its first two seconds, and the new one falls from 18 to 9. In the first second, applying its logs takes 8.0 cores, starting 2.1 and handshakes 2.0.
+In the next, applying takes 3.5, and reading the dirty lists 3.4. The queue that forms then sets the p99 of the whole drain. The machine has 1.2 to 1.4 runnable threads per core before the restart, and 2.0 to 2.9 after it.
+
+## Options
+
+One run for each cell, on a quiet machine, without the final check. Cells are the drain in seconds, write p99 in ms, and the seconds until deletes are visible.
+
+| Variant | 2.5M changes | 1.5M changes |
+|---|---|---|
+| Before | 13.0, 1,475, 7.4 | 9.1, 1,044, 6.2 |
+| A fixed eighth in place of the governor | 13.1, 971, 5.0 | |
+| The same without the packed route | 12.8, 938, 5.4 | |
+| A fixed eighth, and a catch-up that does not yield | 17.2, 2,982, 7.0 (late syncs) | |
+| A: the sender's batches follow the load | 14.4, 1,036, 6.1 | 13.9, 1,020, 6.9 (late syncs, profiled) |
+| A, and B: followers replay on half of the threads | | 8.8, 766, 6.4 |
+| A, and B on an eighth | | 8.8, 926, 6.2 |
+| A, B on a quarter, and C: the governor is bounded at 2 | | 7.7, 1,065, 3.5 |
+| A, and D: half of `GOMAXPROCS` without users | | 7.8, 643, 4.6 |
+| A, C and D | | 6.8, 565, 3.3 |
+| A, B on a quarter, and D | | 13.4, 319, 5.6 (late syncs) |
+| A, B on an eighth, C at 4, and D | | 7.3, 430, 3.5 |
+
+## Decision
+
+All four, with B on a quarter and C at 4: [the rules](../docs/scheduler.md#a-saturated-machine). D gains most, because it also limits handshakes, the collector and everything else that no slice covers.
+B alone is within the noise. C shortens the drain and the wait for deletes.
+
+The signal is the number of runnable threads and not their wait, because stolen time lengthens waits on idle cores too. It is the same for all nodes of a machine, and known from a process's start.
+A container with reserved cores on a saturated host therefore yields without need.
+
+## What failed
+
+- **A pause after each replayed batch of a shard.** A node replays nine shards at once, so it still took 16 cores. Three runs with 2.5M changes had a p99 of 709 to 1,294 ms.
+- A wrong guess: that the load would follow the drain's rate. It stays near 2.4 while both clusters run, so A acts as a fixed rate there.

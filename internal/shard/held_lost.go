@@ -7,6 +7,8 @@ import (
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 
+//msgp:ignore UnreadableHeldCopy
+
 // UnreadableHeldCopy is a held copy with a body in an unreadable pack.
 type UnreadableHeldCopy struct {
 	// Body is the inline body, or the first unreadable chunk.

@@ -82,6 +82,9 @@ func (w *worker) setHoldRule(merge *shard.Merge) {
 	cluster := configuration.Clusters[w.cluster]
 	merge.HoldEpoch = configuration.GetHoldEpoch(w.options.ReadDeploymentTime())
 	merge.IsCompleteCopy = cluster.AwaitsCopy(w.ID) || (cluster.Reconciling && configuration.GetPrimary() != w.cluster)
+	if merge.IsRestore = merge.HoldEpoch != 0 && cluster.IsRestoring(w.ID); !merge.IsRestore {
+		merge.BacklogStarts = nil
+	}
 }
 
 // readReplacementTime returns shard.Merge.ReceivedAt. It is zero on a standby, whose readers write to the other cluster.

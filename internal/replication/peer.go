@@ -85,7 +85,7 @@ func (w *worker) encodeMerge(merge *shard.Merge, bodies ...[]byte) []byte {
 	merge.Time = w.options.Server.ReadClock().Time
 	// Read after the records, the epoch and the revision cover all of them.
 	merge.Epoch, merge.Revision = w.Shard.GetEpoch(), w.Shard.GetRevision()
-	merge.SenderIncarnation = uint64(w.identity.SenderIncarnation)
+	merge.SenderIncarnation, merge.BacklogStarts = uint64(w.identity.SenderIncarnation), w.Shard.ListBacklogStarts()
 	if merge.HasUnits = w.hasUnits(); !merge.HasUnits {
 		merge.Units = nil
 	}

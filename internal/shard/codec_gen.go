@@ -4872,8 +4872,8 @@ func (z MarkPackChecked) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Merge) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o = msgp.AppendUint32(o, uint32(z.Epoch))
 	o = msgp.AppendUint64(o, z.Revision)
 	o = msgp.AppendUint64(o, z.SenderIncarnation)
@@ -4903,6 +4903,15 @@ func (z *Merge) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.StoresCeilings)
 	o = msgp.AppendInt64(o, z.ReceivedAt)
 	o = msgp.AppendBytes(o, z.Hints)
+	o = msgp.AppendBool(o, z.IsRestore)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.BacklogStarts)))
+	for za0003 := range z.BacklogStarts {
+		o, err = z.BacklogStarts[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "BacklogStarts", za0003)
+			return
+		}
+	}
 	return
 }
 
@@ -5093,6 +5102,39 @@ func (z *Merge) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsRestore, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsRestore")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BacklogStarts")
+			return
+		}
+		if zb0007 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.BacklogStarts) >= int(zb0007) {
+			z.BacklogStarts = (z.BacklogStarts)[:zb0007]
+		} else {
+			z.BacklogStarts = make([]object.Version, zb0007)
+		}
+		for za0003 := range z.BacklogStarts {
+			bts, err = z.BacklogStarts[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "BacklogStarts", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5107,7 +5149,7 @@ func (z *Merge) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Merge) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	s = 3 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Offers {
 		s += z.Offers[za0001].Msgsize()
 	}
@@ -5115,7 +5157,10 @@ func (z *Merge) Msgsize() (s int) {
 	for za0002 := range z.Units {
 		s += z.Units[za0002].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.BytesPrefixSize + len(z.Hints)
+	s += msgp.BoolSize + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.BytesPrefixSize + len(z.Hints) + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0003 := range z.BacklogStarts {
+		s += z.BacklogStarts[za0003].Msgsize()
+	}
 	return
 }
 

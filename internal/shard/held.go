@@ -47,6 +47,9 @@ type Hold struct {
 type holdRule struct {
 	epoch        object.Epoch // Content of this or an earlier epoch is held, under this one.
 	skipsMarkers bool
+	// These are Merge.IsRestore and Merge.BacklogStarts.
+	isRestore         bool
+	peerBacklogStarts []object.Version
 }
 
 func (s *state) searchHolds(epoch object.Epoch) (index int, found bool) {
@@ -65,10 +68,21 @@ func isDeleteMarker(record *object.Record) bool {
 	return record.IsVisible() && record.Content.Flags.IsDeleteMarker()
 }
 
-// holdOrReleaseContent disposes of the content that row is giving up. Purged content is never held, because row.Record includes the prefix tombstones.
-func (tx *transaction) holdOrReleaseContent(row *recordRow) error {
-	isFromBeforeFailover := row.Record.HasContent() && row.Record.Content.GetOrigin().Epoch <= tx.hold.epoch
-	if tx.hold.epoch == 0 || !isFromBeforeFailover || !row.key.IsObjectOrVersion() {
+// isRemovalHeld reports whether the content of row is held when the change at version removal replaces it.
+// Purged content is never held, because row.Record includes the prefix tombstones.
+func (tx *transaction) isRemovalHeld(row *recordRow, removal object.Version) bool {
+	rule := &tx.hold
+	if rule.epoch == 0 || !row.Record.HasContent() || row.Record.Content.GetOrigin().Epoch > rule.epoch || !row.key.IsObjectOrVersion() {
+		return false
+	}
+	// The content of a restored shard may have been removed long before the failover. If it was not, the peer holds it,
+	// unless the peer lacked a change of it, or removed it by a change that was unshipped at the failover.
+	return !rule.isRestore || row.IsRetained || removal.Epoch <= rule.epoch && isInBacklog(rule.peerBacklogStarts, removal)
+}
+
+// holdOrReleaseContent disposes of the content that row is giving up for the change at version removal.
+func (tx *transaction) holdOrReleaseContent(row *recordRow, removal object.Version) error {
+	if !tx.isRemovalHeld(row, removal) {
 		return tx.releaseContent(row)
 	}
 	retained, err := tx.loadRetained(makeRetainedKey(row.key, row.storedVersion))

@@ -37,6 +37,10 @@ type Merge struct {
 	ReceivedAt int64
 	// Hints is the rowstore.Hints of the offers' records, or empty. It changes no result. See Shard.SetHints.
 	Hints []byte
+	// IsRestore says that the receiver may have lost merges, so that the offers may remove content that was outdated at the failover.
+	IsRestore bool
+	// BacklogStarts is the sender's Shard.ListBacklogStarts. The receiver keeps it only with IsRestore. See transaction.isRemovalHeld.
+	BacklogStarts []object.Version
 }
 
 // GetClusterVersion implements release.VersionedCommand.
@@ -190,7 +194,7 @@ func (m *Merge) apply(tx *transaction) (any, error) {
 		return nil, err
 	}
 	tx.state.observeEpochAndRevision(m.Epoch, m.Revision)
-	tx.hold = holdRule{epoch: m.HoldEpoch, skipsMarkers: m.IsCompleteCopy}
+	tx.hold = holdRule{epoch: m.HoldEpoch, skipsMarkers: m.IsCompleteCopy, isRestore: m.IsRestore, peerBacklogStarts: m.BacklogStarts}
 	tx.mergeTime = m.ReceivedAt
 	defer func() { tx.mergeTime, tx.rowsBeforeMerge = 0, nil }()
 	outcomes := make([]Outcome, len(m.Offers))

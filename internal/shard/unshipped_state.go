@@ -35,10 +35,22 @@ func (s *state) recordBacklogStart() {
 // wasUnshipped reports whether one of versions may have been unshipped when its epoch ended, and that is not before firstEpoch.
 // It reports false if firstEpoch is zero.
 func (s *state) wasUnshipped(firstEpoch object.Epoch, versions ...object.Version) bool {
-	return firstEpoch != 0 && slices.ContainsFunc(s.BacklogStarts, func(start object.Version) bool {
-		isInBacklog := func(version object.Version) bool { return version.Epoch == start.Epoch && !start.After(version) }
-		return start.Epoch >= firstEpoch && slices.ContainsFunc(versions, isInBacklog)
+	return firstEpoch != 0 && slices.ContainsFunc(versions, func(version object.Version) bool {
+		return version.Epoch >= firstEpoch && isInBacklog(s.BacklogStarts, version)
 	})
+}
+
+// isInBacklog reports whether version is at or above the element of starts that has its epoch.
+func isInBacklog(starts []object.Version, version object.Version) bool {
+	return slices.ContainsFunc(starts, func(start object.Version) bool { return version.Epoch == start.Epoch && !start.After(version) })
+}
+
+// ListBacklogStarts returns the first change that may be unshipped in the logged epoch, and those that
+// may have been when the latest epochs ended. The caller must not modify the result.
+func (s *Shard) ListBacklogStarts() []object.Version {
+	state := *s.published.Load()
+	state.recordBacklogStart()
+	return state.BacklogStarts
 }
 
 // revokedGrants identifies the ACL that a write of this cluster has replaced by one that lacks some of its grants.

@@ -6,8 +6,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/epochstore/epochstore/internal/admin"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/object"
@@ -18,8 +16,8 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-// The even keys are overwritten before the failover, so cluster b lacks the content that the backups have.
-// The odd keys are overwritten after it, so cluster b holds that content, and cluster a must keep its copies.
+// The overwrites of the even keys drain, so only cluster b holds their previous content.
+// The odd keys are overwritten after the failover, so cluster a holds that content too, and cluster b must keep its copies.
 func TestRestoreAfterFailoverReleasesOnlyHeldCopiesWithoutBodies(t *testing.T) {
 	const a, b, keyCount = topology.ClusterA, topology.ClusterB, 4
 	for _, bodySize := range []int{64 << 10, object.ChunkSize + 1} {
@@ -37,42 +35,43 @@ func TestRestoreAfterFailoverReleasesOnlyHeldCopiesWithoutBodies(t *testing.T) {
 				}
 				putKeys(a, 0, 1)
 				d.waitForPacks(a, func(packs *admin.PackStatus) bool { return int(packs.LiveBytes) == keyCount*bodySize })
-				backups := map[*machine]*vfs.MemFS{}
-				for _, m := range d.listMachines(a) {
-					backups[m] = m.disk.CrashClone(vfs.CrashCloneCfg{})
-				}
-				putKeys(a, 0, 2)
 				require.NoError(t, d.waitForStatus(chaos.CheckDrained))
-				d.waitForPacks(b, func(packs *admin.PackStatus) bool { return int(packs.LiveBytes) == keyCount*bodySize })
-				time.Sleep(2 * time.Minute) // Cluster b deletes the chunks of the replaced content.
+				failOver := func(site topology.Site) {
+					require.Value(d.operator.Failover(newRecoveryContext(t), site))
+					driver.CloseIdleConnections()
+					require.NoError(t, d.waitForStatus(func(*admin.Status) error {
+						if operation := driver.Execute(workload.Request{Kind: history.Put, Key: keyCount, Cluster: site}); !operation.IsAcknowledgedWrite() {
+							return fmt.Errorf("%v, expected success", &operation)
+						}
+						return nil
+					}))
+				}
+				heal := d.cutRoutes(isBetweenClusters)
+				putKeys(a, 0, 2)
+				failOver(b)
+				putKeys(b, 1, 2)
+				heal()
+				require.NoError(t, d.waitForStatus(chaos.CheckDrained))
+				d.waitForPacks(b, func(packs *admin.PackStatus) bool { return int(packs.LiveBytes) == (2*keyCount+1)*bodySize })
+				if count := d.countHeldCopies(b); count != keyCount {
+					t.Fatalf("cluster b has %d held copies, expected %d", count, keyCount)
+				}
+				revertDisks := d.backUpDisks(b)
+				require.Value(d.operator.Switchover(newRecoveryContext(t), a))
+				time.Sleep(2 * time.Minute) // Cluster a deletes the chunks of the replaced content.
 
-				for _, m := range d.listMachines(a) {
-					m.stop(0)
-					m.disk = backups[m]
+				revertDisks()
+				for _, m := range d.listMachines(b) {
 					for _, path := range m.listFragmentFiles() {
 						require.NoError(t, m.disk.Remove(path))
 					}
 				}
-				require.Value(d.operator.Failover(newRecoveryContext(t), b))
+				d.startAndRestoreShards(b)
 				driver.CloseIdleConnections()
-				require.NoError(t, d.waitForStatus(func(*admin.Status) error {
-					if operation := driver.Execute(workload.Request{Kind: history.Put, Key: keyCount, Cluster: b}); !operation.IsAcknowledgedWrite() {
-						return fmt.Errorf("%v, expected success", &operation)
-					}
-					return nil
-				}))
-				putKeys(b, 1, 2)
-				for _, m := range d.listMachines(a) {
-					m.start()
-				}
-				time.Sleep(pastLease)
-				require.Value(d.operator.RestoreShards(newRecoveryContext(t), a, nil, true))
-				_, err := d.operator.WaitUntilRestored(newRecoveryContext(t), a)
-				require.NoError(t, err)
 
-				d.waitForPacks(a, func(packs *admin.PackStatus) bool { return packs.IsAtFullStrength && packs.UnreadablePacks == 0 })
-				if count := d.countHeldCopies(a); count != keyCount/2 {
-					t.Errorf("cluster a has %d held copies, expected the %d of the odd keys", count, keyCount/2)
+				d.waitForPacks(b, func(packs *admin.PackStatus) bool { return packs.IsAtFullStrength && packs.UnreadablePacks == 0 })
+				if count := d.countHeldCopies(b); count != keyCount/2 {
+					t.Errorf("cluster b has %d held copies, expected the %d of the odd keys", count, keyCount/2)
 				}
 				d.checkHistory(driver)
 			})

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/pack"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -77,6 +78,14 @@ func (v *View) ListDisks() map[topology.DiskID]string {
 		}
 	}
 	return directories
+}
+
+// HasUnreachableFragment reports whether a fragment of layout is on a member that is down or has never answered.
+func (v *View) HasUnreachableFragment(layout *pack.Layout) bool {
+	return slices.ContainsFunc(layout.Fragments, func(fragment pack.Fragment) bool {
+		node := v.findNode(fragment.Disk.GetNode())
+		return node != nil && (node.isDown || node.report == nil)
+	})
 }
 
 // findNode returns nil for a node that is not a member.

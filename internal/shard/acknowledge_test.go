@@ -1,9 +1,11 @@
 package shard
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 )
 
@@ -68,5 +70,40 @@ func TestDeferredEntryIsSupersededOnlyIfItsSuccessorWas(t *testing.T) {
 		if page, err := link.a.ReadDrainLog(1, KeyFilter{}, 0); err != nil || len(page.Keys) != 1 || page.Keys[0].Result != expected {
 			t.Errorf("the drain log has %+v (error %v), expected the result %+v", page.Keys, err, expected)
 		}
+	}
+}
+
+// The entry of the tag edit stays deferred. That of the later ACL edit is cleared only if isLaterEntryCleared is set.
+func TestSupersededEditOfADeferredEntryIsRetained(t *testing.T) {
+	for _, isLaterEntryCleared := range []bool{false, true} {
+		link := newTestLink(t)
+		link.a.put(testKey, "shipped")
+		link.a.shipKey(testKey)
+		link.a.write(&Write{Operation: OperationEdit, Registers: object.TagsRegister, Record: new(object.Record)})
+		link.a.listBacklog()
+		link.a.write(&Write{Operation: OperationEdit, Registers: object.ACLRegister, Record: new(object.Record)})
+		link.b.write(&Write{Epoch: 2, Operation: OperationEdit, Registers: object.TagsRegister, Record: new(object.Record)})
+		entries := link.a.listBacklog()
+		settleEntry := func(entry *DirtyEntry) {
+			record, _ := link.a.read(testKey)
+			outcomes := link.b.run(&Merge{Epoch: link.a.GetEpoch(), Offers: []Offer{{Key: testKey, Record: *record}}}).([]Outcome)
+			result := link.a.ComputeResult(entry, record, outcomes[0])
+			link.a.run(&SettleDeferred{Entries: []SettledEntry{{Priority: PriorityNormal, Position: entry.Position, Result: result}}})
+		}
+		if isLaterEntryCleared {
+			settleEntry(&entries[1])
+		}
+		link.b.shipKey(testKey)
+		settleEntry(&entries[0])
+
+		page, err := link.a.ListRetained(1, KeyFilter{}, nil)
+		require.NoError(t, err)
+		if len(page.Keys) != 1 || page.Keys[0].Superseded != object.TagsRegister {
+			err = fmt.Errorf("the retained copies are %+v, expected one with superseded tags", page.Keys)
+		}
+		if isLaterEntryCleared {
+			knownbug.ExpectFailure(t, "undo8-03", err)
+		}
+		require.NoError(t, err)
 	}
 }

@@ -8,4 +8,4 @@
 
 **Cause.** Eight CORS documents of 60 KB fill the window of bucket changes, and a change that waits too long for it gets 503 without effect. The test sent 64 at once with retries off, so it failed wherever eight commits were slow.
 
-**Fix.** The test repeats a change after that refusal, and after no other error. Its subject, that no upload fails meanwhile, is checked as before.
+**Fix.** The test repeats a CORS change after that refusal, and after no other error. Its subject, that no upload fails meanwhile, is checked as before.

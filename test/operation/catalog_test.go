@@ -62,7 +62,7 @@ func TestLargeCatalogDoesNotStopObjectWrites(t *testing.T) {
 		})
 		changes.SetLimit(workerCount)
 		for index := range count {
-			changes.Go(func() error { return repeatWhileWindowIsFull(func() error { return change(index) }) })
+			changes.Go(func() error { return change(index) })
 		}
 		cluster.RequireNoError(changes.Wait())
 		isDone.Store(true)
@@ -82,7 +82,9 @@ func TestLargeCatalogDoesNotStopObjectWrites(t *testing.T) {
 		return client.MakeBucket(t.Context(), getName(index), minio.MakeBucketOptions{})
 	})
 	runPhase("CORS documents of 60 KB", largeSettingsCount, func(index int) error {
-		return client.SetBucketCors(t.Context(), getName(index), cors.NewConfig([]cors.Rule{{AllowedOrigin: []string{origin}, AllowedMethod: []string{"GET"}}}))
+		return repeatWhileWindowIsFull(func() error { // The window has room for workerCount of the other phases' small changes.
+			return client.SetBucketCors(t.Context(), getName(index), cors.NewConfig([]cors.Rule{{AllowedOrigin: []string{origin}, AllowedMethod: []string{"GET"}}}))
+		})
 	})
 	runPhase("users", *catalogSize, func(index int) error {
 		_, err := users.CreateUser(t.Context(), getName(index), secretsKey)

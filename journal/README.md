@@ -142,6 +142,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 
 | ID | Class | State | Test |
 |---|---|---|---|
+| [undo8-03](bug-undo8-03.md) | PROMISE | open | `TestSupersededEditOfADeferredEntryIsRetained` (internal/shard) |
 | [access8-02](bug-access8-02.md) | PROMISE | open | `TestStrictTagEditStillDeniesWhileItsTargetLacksItsBody` (test/keysearch) |
 | [C-3](bug-C-3.md) | PROMISE | open | `TestEmptyBucketCanBeDeletedDuringAnOutage` (test/simulation) |
 | [ci-18](bug-ci-18.md) | PROMISE | open | `TestStandbyShowsTheEditsOfAForcedPrimaryInOrder` (test/simulation) |
@@ -154,6 +155,8 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [record-16](bug-record-16.md) | PROMISE | open | `TestForwardedReadOutlastsSlowShipping` (test/simulation) |
 | [record6-01-late](bug-record6-01-late.md) | PROMISE | open | `TestBucketChangeIsAcknowledgedWithinItsEpoch` (test/simulation) |
 | [sdk-01-large-upload](bug-sdk-01-large-upload.md) | PROMISE | open | `TestRefusedLargeUploadIsRepeated` (internal/deploy) |
+| [undo8-01](bug-undo8-01.md) | WRONG | fixed | `TestUndoAfterShardRestoreIgnoresContentRemovedBeforeTheFailover` (test/simulation) |
+| [undo8-02](bug-undo8-02.md) | PROMISE | fixed | `TestRestoreKeepsHeldCopyWhosePackIsUnreachable` (test/simulation) |
 | [feed8-03](bug-feed8-03.md) | PROMISE | fixed | `TestForwardedRequestForChangesReturnsOnlyShippedEvents` (test/simulation) |
 | [feed8-01](bug-feed8-01.md) | PROMISE | fixed | `TestStandbyThatMissedARuleLosesNoEventSilently`, `TestOldPrimaryReportsAChangeThatDrainedAfterARule` (test/scenario) |
 | [feed8-02](bug-feed8-02.md) | SECURITY | fixed | `TestFeedRefusesTheLimitsOfAListing` (test/simulation) |

@@ -155,6 +155,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [record-16](bug-record-16.md) | PROMISE | open | `TestForwardedReadOutlastsSlowShipping` (test/simulation) |
 | [record6-01-late](bug-record6-01-late.md) | PROMISE | open | `TestBucketChangeIsAcknowledgedWithinItsEpoch` (test/simulation) |
 | [sdk-01-large-upload](bug-sdk-01-large-upload.md) | PROMISE | open | `TestRefusedLargeUploadIsRepeated` (internal/deploy) |
+| [ci-purged-grants](bug-ci-purged-grants.md) | PROMISE | fixed | `TestPurgesAndUploadsAcrossEpochs` (test/simulation) |
 | [undo8-01](bug-undo8-01.md) | WRONG | fixed | `TestUndoAfterShardRestoreIgnoresContentRemovedBeforeTheFailover` (test/simulation) |
 | [undo8-02](bug-undo8-02.md) | PROMISE | fixed | `TestRestoreKeepsHeldCopyWhosePackIsUnreachable` (test/simulation) |
 | [feed8-03](bug-feed8-03.md) | PROMISE | fixed | `TestForwardedRequestForChangesReturnsOnlyShippedEvents` (test/simulation) |

@@ -14,12 +14,13 @@ const replacedGrantsWindow = 4 * time.Minute
 // mayRestateReplacedGrants reports whether write is a self-copy whose grants a write of an earlier epoch may
 // have just replaced as it drained. Such a copy leaves a private ACL alone. Above other grants it writes the
 // intersection, which is PrivateACL, because no two ACLs of a history have a grant in common.
+// A purge of an earlier epoch leaves no record, so above an upload of such an epoch any grant may be a replaced one.
 func (c *keyChecker) mayRestateReplacedGrants(write *Operation) bool {
 	acl := write.Values[ACLIndex]
 	if !write.Kind.IsSelfCopy() || acl == PrivateACL {
 		return false
 	}
-	var wasGranted, wasReplaced bool
+	var wasGranted, wasReplaced, wasPurged, wasUploaded bool
 	for _, operations := range [...][]*Operation{c.answered, c.unknown} {
 		for _, other := range operations {
 			isLongDrained := other.IsPrimary && other.IsDrained && other.Epoch == write.Epoch && other.End+replacedGrantsWindow < write.Start
@@ -33,9 +34,11 @@ func (c *keyChecker) mayRestateReplacedGrants(write *Operation) bool {
 			mayBeEarlierEpoch := other.Outcome == Unknown || write.Outcome == Unknown || other.GetLatestVersion().GetEpoch() < write.Epoch
 			wasGranted = wasGranted || other.Values[ACLIndex] == acl
 			wasReplaced = wasReplaced || (other.Values[ACLIndex] != acl && mayBeEarlierEpoch)
+			wasPurged = wasPurged || (other.IsPurge && mayBeEarlierEpoch)
+			wasUploaded = wasUploaded || (other.Kind != Delete && other.Kind.GetWrittenRegisters().Has(1<<ContentIndex) && mayBeEarlierEpoch)
 		}
 	}
-	return wasGranted && wasReplaced && write.Epoch != 1
+	return (wasGranted || wasPurged && wasUploaded) && wasReplaced && write.Epoch != 1
 }
 
 // mayKeepACL reports whether the self-copy write may leave the ACL register alone while that has the value acl.

@@ -80,7 +80,7 @@ func (l *PurgeLoad) purgePrefix(request Request, prefix string) (isPrimary bool)
 	node := l.GetNode(request).GetIndex()
 	current := exchange{driver: l.Driver, client: l.clients[request.Cluster][node]}
 	current.beginRequest(http.MethodDelete, prefix, "purge=")
-	operation := history.Operation{Kind: history.Delete, SentTo: request.Cluster, Cluster: request.Cluster, Node: uint16(node), Start: l.history.GetTime()}
+	operation := history.Operation{Kind: history.Delete, IsPurge: true, SentTo: request.Cluster, Cluster: request.Cluster, Node: uint16(node), Start: l.history.GetTime()}
 	err := current.client.Do(&current.request, &current.response)
 	operation.End = l.history.GetTime()
 	current.decodeResult(&operation, err)

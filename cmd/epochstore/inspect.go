@@ -62,6 +62,12 @@ func formatInspection(inspection *admin.Inspection) string {
 			}
 			fmt.Fprintf(&text, "  %s\t%s\t%s\n", name, record.Versions[name], values[index])
 		}
+		if record.RetentionMode != "" {
+			fmt.Fprintf(&text, "  retention\t\t%s until %s\n", record.RetentionMode, formatTime(record.RetainUntil))
+		}
+		if record.LegalHold != "" {
+			fmt.Fprintf(&text, "  legal hold\t\t%s\n", record.LegalHold)
+		}
 	}
 	return text.String()
 }

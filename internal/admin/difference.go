@@ -55,19 +55,19 @@ func (p recordPair) classifyDifference(bounds map[topology.Site]versionBounds, e
 			continue
 		}
 		newer := 0
-		if p[1].Versions[index].After(p[0].Versions[index]) {
+		if p[1].getHashedVersion(index).After(p[0].getHashedVersion(index)) {
 			newer = 1
 		}
 		if p[newer].Bound.Has(1<<index) && p[1-newer].Versions[0].After(p[newer].Versions[0]) {
 			newer = 1 - newer // The newer content cancels the bound edit.
 		}
-		higher := p[newer].Versions[index]
+		higher := p[newer].getHashedVersion(index)
 		issuer := bounds[topology.GetOwner(higher.Epoch)]
-		isLostByIssuer := topology.GetOwner(higher.Epoch) != topology.Clusters[newer] && !higher.After(earlier[newer].Versions[index])
+		isLostByIssuer := topology.GetOwner(higher.Epoch) != topology.Clusters[newer] && !higher.After(earlier[newer].getHashedVersion(index))
 		stable := object.MinVersion(bounds[topology.ClusterA].shipped, bounds[topology.ClusterB].shipped)
 		isFinal := !(p[0].Derived | p[1].Derived).Has(1<<index) || !higher.After(stable)
 		switch {
-		case isFinal && higher == p[1-newer].Versions[index]:
+		case isFinal && higher == p[1-newer].getHashedVersion(index):
 			result.kind = DifferenceConflicting
 		case isFinal && (!higher.After(issuer.shipped) || isLostByIssuer):
 			result.isNewer[newer] = true
@@ -85,6 +85,14 @@ func (p recordPair) classifyDifference(bounds map[topology.Site]versionBounds, e
 		result.kind = DifferenceMissing
 	}
 	return result
+}
+
+// getHashedVersion returns the version of the last write that Hashes[index] covers. An edit of a lock follows every earlier one.
+func (s recordSummary) getHashedVersion(index int) object.Version {
+	if 1<<index == object.ContentRegister {
+		return object.MaxVersion(s.Versions[index], s.LockVersion)
+	}
+	return s.Versions[index]
 }
 
 func (s recordSummary) countObjects() int64 {

@@ -57,12 +57,13 @@ type listRequest struct {
 
 // recordSummary is enough of a record to tell how it differs from another.
 type recordSummary struct {
-	Key       object.Key
-	IsVisible bool
-	Bound     object.Registers // Those that hold a bound edit.
-	Derived   object.Registers // Those that can differ until another record of the key has shipped.
-	Versions  [object.RegisterCount]object.Version
-	Hashes    [object.RegisterCount]uint64 // Of each register's version and value.
+	Key         object.Key
+	IsVisible   bool
+	Bound       object.Registers // Those that hold a bound edit.
+	Derived     object.Registers // Those that can differ until another record of the key has shipped.
+	Versions    [object.RegisterCount]object.Version
+	Hashes      [object.RegisterCount]uint64 // Of each register's version and value. That of the content includes its lock.
+	LockVersion object.Version               `json:",omitzero"` // Of the last edit of the lock.
 }
 
 func findPartition(key object.Key) int {
@@ -132,7 +133,7 @@ type recordHasher struct{ buffer []byte }
 func (h *recordHasher) summarizeRecord(key object.Key, record *object.Record) recordSummary {
 	return recordSummary{
 		Key: key, IsVisible: record.IsVisible(), Bound: record.GetBoundRegisters(), Derived: record.GetDerivedRegisters(),
-		Versions: record.GetVersions(), Hashes: h.hashRegisters(key, record),
+		Versions: record.GetVersions(), Hashes: h.hashRegisters(key, record), LockVersion: record.Content.Lock.GetLatestVersion(),
 	}
 }
 
@@ -142,6 +143,9 @@ func (h *recordHasher) hashRegisters(key object.Key, record *object.Record) (has
 	h.buffer = append(h.buffer, key.Name...)
 	seed, acl := xxh3.Hash(h.buffer), object.ACL{Version: record.ACL.Version, Grants: record.ACL.Grants}
 	h.buffer = record.Content.AppendEarliestEncoding(h.buffer[:0])
+	if lock := record.Content.Lock; lock != nil {
+		h.buffer = codec.Append(h.buffer, lock)
+	}
 	hashes[0] = xxh3.HashSeed(h.buffer, seed)
 	for index, register := range [...]msgp.Marshaler{&record.Headers, &record.Tags, &acl} {
 		h.buffer = codec.Append(h.buffer[:0], register)

@@ -46,6 +46,10 @@ type InspectedRecord struct {
 	Grants       []string          `json:"grants,omitempty"` // "grantee=PERMISSION"
 	// AlternativeTags holds the other tag sets that a policy must accept. See object.Tags.
 	AlternativeTags []map[string]string `json:"alternative_tags,omitempty"`
+
+	RetentionMode object.RetentionMode `json:"retention_mode,omitempty"`
+	RetainUntil   time.Time            `json:"retain_until,omitzero"`
+	LegalHold     object.LegalHold     `json:"legal_hold,omitempty"`
 }
 
 // Inspect reads the current version of an object from the leader of its shard in each cluster.
@@ -123,6 +127,10 @@ func describeRecord(key object.Key, record *object.Record) *InspectedRecord {
 		described.State, described.Size, described.ETag, described.Owner = RecordPresent, content.Size, content.GetETag(), content.Owner
 		described.LastModified = time.UnixMilli(record.GetLastModified()).UTC()
 		described.VersionID = key.MakeVersionKey(record.GetVersionID()).DescribeVersionID()
+	}
+	lock := record.Content.GetLock()
+	if described.LegalHold = lock.LegalHold; lock.Retention.Mode != "" {
+		described.RetentionMode, described.RetainUntil = lock.Retention.Mode, time.UnixMilli(lock.Retention.Until).UTC()
 	}
 	if record.Content.Flags.IsDeleteMarker() {
 		described.State, described.ETag = RecordDeleteMarker, ""

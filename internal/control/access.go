@@ -94,7 +94,7 @@ func (b *Bucket) HasSamePermissions(other *Bucket) bool {
 func (s *Submission) ChangesPermissions() bool {
 	return slices.Contains([]reflect.Type{
 		reflect.TypeFor[SetBucketGrants](), reflect.TypeFor[SetBucketPolicy](), reflect.TypeFor[SetPublicAccessBlock](), reflect.TypeFor[SetObjectOwnership](),
-		reflect.TypeFor[SetBucketConsistency](), reflect.TypeFor[SetBucketDurability](),
+		reflect.TypeFor[SetBucketConsistency](), reflect.TypeFor[SetBucketDurability](), reflect.TypeFor[SetBucketObjectLock](),
 	}, commandTypes[s.Name])
 }
 

@@ -32,6 +32,9 @@ type Bucket struct {
 	FeedID            uint64             `json:"feed_id,omitempty"`   // The CatalogRevision that enabled the change feed; zero without one.
 	IsStrict          bool               `json:"is_strict,omitempty"` // See ConsistencyStrict.
 
+	ObjectLock       ObjectLockState `json:"object_lock,omitempty"`
+	DefaultRetention RetentionRule   `json:"default_retention,omitzero"`
+
 	Tags []object.Pair `json:"tags,omitempty"`
 	// HasVaryingTransitionSize is set together with Lifecycle, and only reported back.
 	HasVaryingTransitionSize bool `json:"has_varying_transition_size,omitempty"`

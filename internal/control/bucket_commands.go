@@ -40,13 +40,15 @@ type CreateBucket struct {
 	Grants    []object.Grant
 	Ownership ObjectOwnership `json:",omitempty"`
 	Tags      []object.Pair   `json:",omitempty"`
+	// HasObjectLock also enables versioning. A new bucket needs no ObjectLockEnabling: a group that misses this command cannot write to it.
+	HasObjectLock bool `json:",omitempty"`
 	// StoresEpoch enables Bucket.CreationEpoch. A log entry without it keeps its original effect.
 	StoresEpoch bool `json:",omitempty"`
 }
 
 // GetClusterVersion implements release.VersionedCommand.
 func (b CreateBucket) GetClusterVersion() release.ClusterVersion {
-	if len(b.Tags) > 0 {
+	if len(b.Tags) > 0 || b.HasObjectLock {
 		return release.VersionSettledKeys
 	}
 	if b.StoresEpoch {
@@ -72,6 +74,9 @@ func (b CreateBucket) apply(c *Configuration, now time.Time) error {
 	}
 	if b.StoresEpoch && c.HasUndrainedEpoch() {
 		bucket.CreationEpoch = c.Epoch
+	}
+	if b.HasObjectLock {
+		bucket.ObjectLock, bucket.Versioning, bucket.VersioningRevision = ObjectLockEnabled, VersioningEnabled, c.CatalogRevision+1
 	}
 	return c.putBucket(bucket)
 }

@@ -39,6 +39,7 @@ var commandTypes = map[string]reflect.Type{
 	"set_notifications":       reflect.TypeFor[SetBucketNotifications](),
 	"set_notification_target": reflect.TypeFor[SetNotificationTarget](),
 	"set_bucket_consistency":  reflect.TypeFor[SetBucketConsistency](),
+	"set_object_lock":         reflect.TypeFor[SetBucketObjectLock](),
 
 	"create_user":       reflect.TypeFor[CreateUser](),
 	"delete_user":       reflect.TypeFor[DeleteUser](),
@@ -91,7 +92,7 @@ var windowedCommands = []reflect.Type{
 	reflect.TypeFor[SetBucketVersioning](), reflect.TypeFor[SetBucketPolicy](), reflect.TypeFor[SetPublicAccessBlock](),
 	reflect.TypeFor[SetObjectOwnership](), reflect.TypeFor[SetBucketLifecycle](), reflect.TypeFor[ConfirmBucketCreation](),
 	reflect.TypeFor[SetBucketConsistency](), reflect.TypeFor[SetBucketTags](), reflect.TypeFor[SetBucketFeed](),
-	reflect.TypeFor[SetBucketDurability](), reflect.TypeFor[SetBucketNotifications](),
+	reflect.TypeFor[SetBucketDurability](), reflect.TypeFor[SetBucketNotifications](), reflect.TypeFor[SetBucketObjectLock](),
 }
 
 // Submission is the encoding of a Command on the wire and in the log.

@@ -20,6 +20,7 @@ var (
 	ErrNoSuchUser     = transport.NewError(209, "no such user")
 	ErrRetainedCopies = transport.NewError(231, "retained copies would be lost")
 	ErrKeyRevoked     = transport.NewError(219, "the access key was revoked during the request")
+	ErrBucketState    = transport.NewError(232, "the state of the bucket forbids the change")
 
 	// ErrNotLeader makes the caller ask another voter.
 	ErrNotLeader = transport.NewError(210, "this node does not lead the control group")

@@ -14,6 +14,7 @@ type SettingRevisions struct {
 	Tags              uint64 `json:"tags,omitempty"`
 	Durability        uint64 `json:"durability,omitempty"`
 	Notifications     uint64 `json:"notifications,omitempty"`
+	DefaultRetention  uint64 `json:"default_retention,omitempty"`
 	// Creation is set by ConfirmBucketCreation.
 	Creation uint64 `json:"creation,omitempty"`
 }
@@ -57,14 +58,15 @@ func (b *Bucket) mergeSettings(lost *Bucket) bool {
 	mergeSetting(&b.HasVaryingTransitionSize, new(b.LifecycleRevision), lost.HasVaryingTransitionSize, lost.LifecycleRevision)
 	mergeSetting(&b.Lifecycle, &b.LifecycleRevision, lost.Lifecycle, lost.LifecycleRevision)
 	mergeSetting(&b.Versioning, &b.VersioningRevision, lost.Versioning, lost.VersioningRevision)
+	b.mergeObjectLock(lost)
 	b.Revisions.Creation = max(b.Revisions.Creation, lost.Revisions.Creation)
-	return b.Revisions != previous.Revisions || b.LifecycleRevision != previous.LifecycleRevision || b.VersioningRevision != previous.VersioningRevision
+	return b.Revisions != previous.Revisions || b.ObjectLock != previous.ObjectLock || b.LifecycleRevision != previous.LifecycleRevision || b.VersioningRevision != previous.VersioningRevision
 }
 
 // listSettingRevisions returns the revision of the last change to each setting, which is zero if there was none.
 func (b *Bucket) listSettingRevisions() []uint64 {
 	r := &b.Revisions
-	return []uint64{r.Grants, r.CORS, r.Policy, r.PublicAccessBlock, r.Ownership, r.Consistency, r.Feed, r.Notifications, r.Durability, r.Creation, b.LifecycleRevision, r.Tags, b.VersioningRevision}
+	return []uint64{r.Grants, r.CORS, r.Policy, r.PublicAccessBlock, r.Ownership, r.Consistency, r.Feed, r.Notifications, r.Durability, r.DefaultRetention, r.Creation, b.LifecycleRevision, r.Tags, b.VersioningRevision}
 }
 
 func mergeSetting[T any](value *T, revision *uint64, other T, otherRevision uint64) {

@@ -1,6 +1,9 @@
 package control
 
-import "time"
+import (
+	"fmt"
+	"time"
+)
 
 // VersioningStatus is S3's name for the versioning state of a bucket. It is empty until versioning is first set.
 type VersioningStatus string
@@ -23,6 +26,9 @@ type SetBucketVersioning struct {
 func (s SetBucketVersioning) apply(c *Configuration, _ time.Time) error {
 	if s.Status != VersioningEnabled && s.Status != VersioningSuspended {
 		return newInvalidError("versioning status %q is neither %s nor %s", s.Status, VersioningEnabled, VersioningSuspended)
+	}
+	if bucket, err := c.FindBucket(s.Bucket); err == nil && bucket.GuardsLocks() && s.Status != VersioningEnabled {
+		return fmt.Errorf("%w: a bucket with object lock cannot suspend versioning", ErrBucketState)
 	}
 	return c.updateBucket(s.Bucket, func(bucket *Bucket) { bucket.Versioning, bucket.VersioningRevision = s.Status, c.CatalogRevision+1 })
 }

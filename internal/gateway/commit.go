@@ -160,6 +160,11 @@ func (g *Gateway) sendWrite(ctx context.Context, bucket Bucket, id topology.Shar
 	if lacksEvidence && (evidence.hasFoundNoKey || !write.isStateIndependent()) {
 		return WriteResult{}, errEvidenceNeeded
 	}
+	if current.GuardsLocks() {
+		if err := g.setLockRules(ctx, write, configuration, current, evidence.isUnsettled(configuration, current, write.Key, epoch)); err != nil {
+			return WriteResult{}, err
+		}
+	}
 	lease := Lease{Epoch: epoch, Undrained: configuration.HasUndrainedEpoch()}
 	write.IsKeyUnsettled = bucket.isKeyUnsettled(configuration, write.Key.GetObjectKey().Name, epoch)
 	if err := write.setEditRules(lease); err != nil {
@@ -209,6 +214,9 @@ func (g *Gateway) sendWrite(ctx context.Context, bucket Bucket, id topology.Shar
 	}
 	if lacksEvidence && reply.Status == shard.StatusNoSuchKey {
 		evidence.hasFoundNoKey = true
+		return WriteResult{}, errEvidenceNeeded
+	}
+	if reply.Status == shard.StatusKeyUnsettled && write.Lock != nil && write.Lock.IsKeyUnsettled {
 		return WriteResult{}, errEvidenceNeeded
 	}
 

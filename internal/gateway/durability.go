@@ -21,9 +21,10 @@ var errPeerLacksWrite = errors.New("the other cluster has not confirmed the writ
 
 // CompletedWrite names what a request has changed.
 type CompletedWrite struct {
-	Names    []string
-	IsPrefix bool // Names has the prefix of a purge.
-	Cluster  topology.Site
+	Names         []string
+	IsPrefix      bool // Names has the prefix of a purge.
+	IsWholeBucket bool // It stands for every write to the bucket, and has no Names.
+	Cluster       topology.Site
 	// Configuration precedes the write.
 	Configuration *control.Configuration
 }
@@ -35,9 +36,13 @@ func (g *Gateway) AwaitReplication(ctx context.Context, bucket Bucket, write Com
 		return false
 	}
 	keysByShard := map[topology.ShardID][]object.Key{}
-	if write.IsPrefix {
+	if write.IsPrefix || write.IsWholeBucket {
+		key := bucket.makeKey("")
+		if write.IsPrefix {
+			key = bucket.makeKey(write.Names[0]).MakePrefixKey()
+		}
 		for id := range topology.ShardID(g.shardCount) {
-			keysByShard[id] = []object.Key{bucket.makeKey(write.Names[0]).MakePrefixKey()}
+			keysByShard[id] = []object.Key{key}
 		}
 	} else {
 		for _, name := range write.Names {

@@ -103,6 +103,8 @@ func convertStatus(status shard.WriteStatus) error {
 		return ErrInvalidPart
 	case shard.StatusKeyUnsettled:
 		return ErrKeyUnsettled
+	case shard.StatusLocked:
+		return ErrLocked
 	case shard.StatusMissingChunks:
 		return fmt.Errorf("%w: the staged chunks of the body expired", ErrUnavailable)
 	}

@@ -32,6 +32,7 @@ type Control interface {
 	ConfirmWrite(ctx context.Context, epoch object.Epoch) error
 	ReleaseWrite()
 	CorrectWriteTime(ctx context.Context, local time.Time) time.Time
+	ReadMajorityTime(ctx context.Context) (controlrpc.MajorityTime, error)
 	BeginRead(ctx context.Context) (controlrpc.RoleStatus, error)
 	ConfirmRead(begun controlrpc.RoleStatus) controlrpc.RoleStatus
 	BeginBucketDeletion(ctx context.Context, bucket *control.Bucket) (*control.Bucket, error)

@@ -198,6 +198,10 @@ func (c *scriptedControl) ConfirmWrite(context.Context, object.Epoch) error {
 
 func (c *scriptedControl) ReleaseWrite() { c.heldCount.Add(-1) }
 
+func (*scriptedControl) ReadMajorityTime(context.Context) (controlrpc.MajorityTime, error) {
+	return controlrpc.MajorityTime{Earliest: time.Now()}, nil
+}
+
 func (*scriptedControl) CorrectWriteTime(_ context.Context, local time.Time) time.Time { return local }
 
 func (c *scriptedControl) BeginRead(context.Context) (controlrpc.RoleStatus, error) {

@@ -267,7 +267,7 @@ func convertUpload(stored *shard.Upload) Upload {
 		ID:          stored.ID,
 		Name:        stored.Key.Name,
 		InitiatedAt: stored.CreatedAt,
-		Metadata:    Metadata{Owner: record.Content.Owner, Headers: headers, Tags: record.Tags.Values, Grants: record.ACL.Grants},
+		Metadata:    Metadata{Owner: record.Content.Owner, Headers: headers, Tags: record.Tags.Values, Grants: record.ACL.Grants, Lock: record.Content.Lock},
 		Checksum:    record.Content.Checksum,
 	}
 }

@@ -17,7 +17,9 @@ type pendingWrite struct {
 	found        *object.Record // The record that authorized edit, or nil.
 	selfCopy     *SelfCopy
 	// needsSettledKey makes the request start again if a failover has followed the read that found its key settled.
-	needsSettledKey bool
+	needsSettledKey    bool
+	statedLock         *object.Lock // That of a put, without the bucket's default retention.
+	bypassesGovernance bool
 }
 
 func (write *pendingWrite) hasKeyUnits() bool { return write.ClusterVersion >= release.VersionKeyUnits }

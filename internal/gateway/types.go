@@ -57,6 +57,7 @@ type Metadata struct {
 	Grants  []object.Grant
 	// AlternativeTags is object.Tags.Alternatives of the record from which Tags were copied.
 	AlternativeTags [][]object.Pair
+	Lock            *object.Lock // It must be nil unless the bucket accepts locks.
 }
 
 // Condition is evaluated when a write is applied. The zero Condition always holds.
@@ -125,6 +126,8 @@ type Deletion struct {
 	VersionID object.VersionID
 	Owner     object.UserID // Of the delete marker, if it adds one.
 	Condition Condition
+	// BypassesGovernance permits the removal of a version whose only lock is a governance retention.
+	BypassesGovernance bool
 }
 
 // DeletionResult is the outcome of one Deletion.

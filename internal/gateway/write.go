@@ -54,7 +54,7 @@ func (g *Gateway) putBody(ctx context.Context, bucket Bucket, write *pendingWrit
 func (g *Gateway) newPut(bucket Bucket, name string, record *object.Record, condition Condition) *pendingWrite {
 	write := g.newWrite(shard.OperationPut, bucket, name, condition)
 	record.Content.Owner = bucket.SelectOwner(record.Content.Owner, record.ACL.Grants)
-	write.Record = record
+	write.Record, write.statedLock = record, record.Content.Lock
 	return write
 }
 
@@ -90,6 +90,7 @@ func (g *Gateway) DeleteObject(ctx context.Context, bucket Bucket, name string, 
 // DeleteVersion is DeleteObject for object.CurrentVersionID. It removes any other version for good, even one that has yet to drain.
 func (g *Gateway) DeleteVersion(ctx context.Context, bucket Bucket, deletion Deletion) (WriteResult, error) {
 	write := g.newWrite(shard.OperationDelete, bucket, deletion.Name, deletion.Condition)
+	write.bypassesGovernance = deletion.BypassesGovernance
 	if g.MayHaveVersions(bucket) && deletion.VersionID == object.CurrentVersionID {
 		write.Record = new(Metadata{Owner: cmp.Or(deletion.Owner, bucket.Owner)}.makeRecord())
 	}
@@ -131,7 +132,7 @@ func (g *Gateway) newWrite(operation shard.Operation, bucket Bucket, name string
 
 func (m Metadata) makeRecord() object.Record {
 	return object.Record{
-		Content: object.Content{Owner: m.Owner},
+		Content: object.Content{Owner: m.Owner, Lock: m.Lock},
 		Headers: object.Headers{Values: m.Headers},
 		Tags:    object.Tags{Values: m.Tags, Alternatives: m.AlternativeTags},
 		ACL:     object.ACL{Grants: m.Grants},

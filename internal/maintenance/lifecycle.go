@@ -65,11 +65,11 @@ func (w *worker) holdsActiveEpoch(configuration *control.Configuration) bool {
 // findUnreconciledEpoch returns the epoch of the primary's forced failover while the shard may
 // hold older versions whose tombstones the peer has collected. Otherwise it returns zero.
 func (w *worker) findUnreconciledEpoch(configuration *control.Configuration) object.Epoch {
-	primary, peer := configuration.Clusters[configuration.GetPrimary()], configuration.Clusters[configuration.GetPrimary().GetPeer()]
-	if primary == nil || w.Shard.IsReconciled(primary.ForcedIncarnation) || peer.Rebuilding { // A rebuild discards the peer's deletes.
+	incarnation := configuration.GetForcedIncarnation()
+	if w.Shard.IsReconciled(incarnation) {
 		return 0
 	}
-	return object.Epoch(primary.ForcedIncarnation) // At least the forced epoch: see RequestCompleteCopy.
+	return object.Epoch(incarnation) // At least the forced epoch: see RequestCompleteCopy.
 }
 
 func (l *lifecycleScanner) expireVersions(ctx context.Context) error {
@@ -164,6 +164,9 @@ func (w *worker) commitExpiries(ctx context.Context, configuration *control.Conf
 	// The date of a delete marker starts the age of the version beneath it.
 	command := &shard.ExpireObjects{Epoch: epoch, Revision: configuration.CatalogRevision, Time: now.Median.UnixMilli(), MarkerOwner: bucket.Owner, Expiries: expiries}
 	command.ClusterVersion, command.HoldEpoch = configuration.ClusterVersion, configuration.GetHoldEpoch(now.Median)
+	if bucket.GuardsLocks() {
+		command.LockTime = now.Earliest.UnixMilli()
+	}
 	appliedCount, err := w.Propose(ctx, shard.EncodeCommand(command))
 	if err == nil {
 		w.lifecycle.expiries.Add(appliedCount.(uint64))

@@ -91,7 +91,7 @@ func (s *bucketScan) examineVersion(key object.Key, record *object.Record, now i
 	switch {
 	case s.undrainedKeys.ContainsKey(key):
 	case newer.examinedCount > 0:
-		if expiry := rules.FindNoncurrentExpiry(key.Name, record, newer.lastModified, newer.examinedCount-1); expiry.IsDue(now) {
+		if expiry := rules.FindNoncurrentExpiry(key.Name, record, newer.lastModified, newer.examinedCount-1); expiry.IsDue(now) && record.Content.Lock.AllowsRemoval(now, false) {
 			return makeRemoval(shard.Condition{IfNoncurrent: true, IfNewer: &shard.NewerVersions{Count: expiry.Rule.RetainedVersionCount + 1, Through: newer.highestVersion}})
 		}
 	case !record.HasContent():

@@ -48,9 +48,13 @@ func (r *Record) GetVersions() Versions {
 	return Versions{r.Content.Version, r.Headers.Version, r.Tags.Version, r.ACL.Version}
 }
 
-// GetLatestVersion returns the highest version of any register.
+// GetLatestVersion returns the highest version of any register, including those of Content.Lock.
 func (r *Record) GetLatestVersion() Version {
-	return MaxVersion(MaxVersion(r.Content.Version, r.Headers.Version), MaxVersion(r.Tags.Version, r.ACL.Version))
+	latest := MaxVersion(MaxVersion(r.Content.Version, r.Headers.Version), MaxVersion(r.Tags.Version, r.ACL.Version))
+	if r.Content.Lock != nil {
+		return MaxVersion(latest, r.Content.Lock.GetLatestVersion())
+	}
+	return latest
 }
 
 // SetVersions stamps the given registers with version.
@@ -90,6 +94,7 @@ func (r *Record) FindDifferentRegisters(other *Record) Registers {
 func Merge(local, remote Record) Record {
 	local.RemoveDerivedEdits()
 	remote.RemoveDerivedEdits()
+	mergeLocks(&local.Content, &remote.Content)
 	if local.Unbound != nil || remote.Unbound != nil || local.ACL.Delegation != nil || remote.ACL.Delegation != nil {
 		merged := mergeBoundEdits(&local, &remote)
 		merged.reviewDelegations(&local, &remote)

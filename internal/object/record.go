@@ -69,6 +69,8 @@ type Content struct {
 	// Source is set in a self-copy of a version that may be stale. It is the origin of that
 	// version, and is immutable once a Content points to it. See GetOrigin.
 	Source *Version
+	// Lock is nil unless the version has had a retention or a legal hold. Record encodes it, and omits it if it is nil.
+	Lock *Lock `json:",omitempty" msg:"-"`
 }
 
 // Part is one contiguous piece of a body that is not inline.

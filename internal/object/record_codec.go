@@ -2,19 +2,22 @@ package object
 
 import "github.com/tinylib/msgp/msgp"
 
-// A Record is encoded as an array of its four registers. ExplicitDate, Unbound and
-// Underived follow only as far as they are set, so that a typical record pays
+// A Record is encoded as an array of its four registers. ExplicitDate, Unbound, Underived and
+// Content.Lock follow only as far as they are set, so that a typical record pays
 // nothing for them. A generated codec would neither omit them nor reset them.
 const (
 	lengthWithDate      = RegisterCount + 1
 	lengthWithUnbound   = RegisterCount + 2
 	lengthWithUnderived = RegisterCount + 3
+	lengthWithLock      = RegisterCount + 4
 )
 
 // MarshalMsg implements msgp.Marshaler.
 func (r *Record) MarshalMsg(data []byte) (_ []byte, err error) {
 	length := uint32(RegisterCount)
 	switch {
+	case r.Content.Lock != nil:
+		length = lengthWithLock
 	case r.Underived != nil:
 		length = lengthWithUnderived
 	case r.Unbound != nil:
@@ -38,20 +41,25 @@ func (r *Record) MarshalMsg(data []byte) (_ []byte, err error) {
 	}
 	if err == nil && r.Unbound != nil {
 		data, err = r.Unbound.MarshalMsg(data)
-	} else if length == lengthWithUnderived {
+	} else if length >= lengthWithUnderived {
 		data = msgp.AppendNil(data)
 	}
 	if err == nil && r.Underived != nil {
 		data, err = r.Underived.MarshalMsg(data)
+	} else if length == lengthWithLock {
+		data = msgp.AppendNil(data)
+	}
+	if err == nil && r.Content.Lock != nil {
+		data, err = r.Content.Lock.MarshalMsg(data)
 	}
 	return data, err
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler. It reuses the memory of the registers.
 func (r *Record) UnmarshalMsg(data []byte) ([]byte, error) {
-	r.Underived, r.Unbound, r.ExplicitDate, r.Content.Flags, r.Content.Source = nil, nil, nil, 0, nil
+	r.Underived, r.Unbound, r.ExplicitDate, r.Content.Flags, r.Content.Source, r.Content.Lock = nil, nil, nil, 0, nil, nil
 	length, data, err := msgp.ReadArrayHeaderBytes(data)
-	if err == nil && (length < RegisterCount || length > lengthWithUnderived) {
+	if err == nil && (length < RegisterCount || length > lengthWithLock) {
 		err = msgp.ArrayError{Wanted: RegisterCount, Got: length}
 	}
 	if err == nil {
@@ -71,15 +79,21 @@ func (r *Record) UnmarshalMsg(data []byte) ([]byte, error) {
 		data, err = date.UnmarshalMsg(data)
 		r.SetDate(date)
 	}
-	if err == nil && length == lengthWithUnderived && msgp.IsNil(data) {
+	if err == nil && length >= lengthWithUnderived && msgp.IsNil(data) {
 		data, err = msgp.ReadNilBytes(data)
 	} else if err == nil && length >= lengthWithUnbound {
 		r.Unbound = new(Fields)
 		data, err = r.Unbound.UnmarshalMsg(data)
 	}
-	if err == nil && length == lengthWithUnderived {
+	if err == nil && length == lengthWithLock && msgp.IsNil(data) {
+		data, err = msgp.ReadNilBytes(data)
+	} else if err == nil && length >= lengthWithUnderived {
 		r.Underived = new(Underived)
 		data, err = r.Underived.UnmarshalMsg(data)
+	}
+	if err == nil && length == lengthWithLock {
+		r.Content.Lock = new(Lock)
+		data, err = r.Content.Lock.UnmarshalMsg(data)
 	}
 	return data, err
 }
@@ -92,6 +106,9 @@ func (r *Record) Msgsize() int {
 	}
 	if r.Underived != nil {
 		size += 1 + r.Underived.Msgsize()
+	}
+	if r.Content.Lock != nil {
+		size += 2 + r.Content.Lock.Msgsize()
 	}
 	return size
 }

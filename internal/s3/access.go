@@ -25,6 +25,7 @@ type access struct {
 	headers auth.Fields
 	tags    []object.Pair
 	grants  []object.Grant
+	lock    *object.Lock
 
 	isNewObject   bool // WRITE on the bucket permits the action.
 	ignoresGrants bool // No ACL permits it.
@@ -133,6 +134,9 @@ func (r *request) makePolicyRequest(bucket gateway.Bucket, needed access) *polic
 		Action: needed.action, Key: needed.key, IsPrefix: needed.isPrefix, IsPreliminary: needed.isPreliminary,
 		Record: needed.record, UnknownTagNames: needed.unknownTagNames, WriteHeaders: needed.headers, Tags: needed.tags,
 		User: r.identity.User, Time: r.server.options.Now(), IsSecure: r.http.IsTLS(), Query: r.Query, Headers: r.Headers,
+	}
+	if needed.lock != nil {
+		described.Lock = *needed.lock
 	}
 	if needed.isNewObject {
 		described.Record = new(object.Record) // It has no existing tags.

@@ -89,20 +89,23 @@ func (r *request) ReauthorizeWrite(current gateway.Bucket, key string) error {
 // authorizeNewObject requires the permission to store the request's object with metadata, which headers have described.
 // It requires that for metadata.Tags and for each of metadata.AlternativeTags.
 func (r *request) authorizeNewObject(headers auth.Fields, metadata gateway.Metadata) error {
-	err := r.authorizeNewObjectWithTags(headers, metadata.Tags, metadata.Grants)
+	err := r.authorizeNewObjectWithTags(headers, metadata.Tags, &metadata)
 	for index := 0; index < len(metadata.AlternativeTags) && err == nil; index++ {
-		err = r.authorizeNewObjectWithTags(headers, metadata.AlternativeTags[index], metadata.Grants)
+		err = r.authorizeNewObjectWithTags(headers, metadata.AlternativeTags[index], &metadata)
 	}
 	return err
 }
 
-func (r *request) authorizeNewObjectWithTags(headers auth.Fields, tags []object.Pair, grants object.Grants) error {
-	needed := access{action: policy.PutObject, key: r.key, isNewObject: true, headers: headers, tags: tags, grants: grants}
+func (r *request) authorizeNewObjectWithTags(headers auth.Fields, tags []object.Pair, metadata *gateway.Metadata) error {
+	needed := access{action: policy.PutObject, key: r.key, isNewObject: true, headers: headers, tags: tags, grants: metadata.Grants, lock: metadata.Lock}
 	err := r.authorizeAccess(needed)
+	if err == nil {
+		err = r.authorizeNewLock(needed)
+	}
 	if needed.action = policy.PutObjectTagging; err == nil && len(tags) > 0 {
 		err = r.authorizeAccess(needed)
 	}
-	if err != nil || !hasOtherGrantee(grants, r.bucket.Owner) {
+	if err != nil || !hasOtherGrantee(metadata.Grants, r.bucket.Owner) {
 		return err
 	}
 	needed.action = policy.PutObjectACL

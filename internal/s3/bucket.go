@@ -42,7 +42,8 @@ func createBucket(r *request) error {
 	if err := r.server.gateway.CheckWritable(r.server.ctx); err != nil {
 		return err
 	}
-	if err := r.submitCreation(control.CreateBucket{Name: r.bucketName, Owner: r.identity.User, Grants: grants, Ownership: ownership, Tags: tags}); err != nil {
+	hasObjectLock := strings.EqualFold(r.Headers.Get(bucketLockHeader), "true")
+	if err := r.submitCreation(control.CreateBucket{Name: r.bucketName, Owner: r.identity.User, Grants: grants, Ownership: ownership, Tags: tags, HasObjectLock: hasObjectLock}); err != nil {
 		return err
 	}
 	r.addHeader("Location", "/"+r.bucketName)
@@ -91,6 +92,9 @@ func (r *request) confirmRepeatedCreation(creation control.CreateBucket) error {
 	}
 	if err == nil && len(creation.Tags) > 0 && !slices.Equal(auth.Fields(creation.Tags).Sorted(), auth.Fields(bucket.Tags).Sorted()) {
 		return s3error.New(s3error.BucketAlreadyOwnedByYou, "You already own the bucket, and it has other tags. Use PutBucketTagging to change them.")
+	}
+	if err == nil && creation.HasObjectLock && !bucket.AcceptsLocks() {
+		return s3error.New(s3error.BucketAlreadyOwnedByYou, "You already own the bucket, and it has no object lock. Use PutObjectLockConfiguration to enable it.")
 	}
 	return err
 }
@@ -147,10 +151,6 @@ func getBucketLocation(r *request) error {
 		xml.AddText(r.server.options.Region)
 	}
 	return r.sendXML()
-}
-
-func getObjectLockConfiguration(*request) error {
-	return s3error.New(s3error.ObjectLockConfigurationNotFound, "The bucket has no object lock configuration.")
 }
 
 func listBuckets(r *request) error {

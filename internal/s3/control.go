@@ -18,6 +18,7 @@ type Control interface {
 	GetConfigurationAge() (age time.Duration, isKnown bool)
 	Refresh(ctx context.Context) (*control.Configuration, error)
 	WaitForCatalog(ctx context.Context) error
+	ConfirmAdoption(ctx context.Context, configuration *control.Configuration) error
 	DecryptSecret(key *control.AccessKey) (string, error)
 
 	GetRole() controlrpc.RoleStatus
@@ -32,6 +33,7 @@ type Control interface {
 	SetBucketGrants(ctx context.Context, bucket *control.Bucket, grants []object.Grant) error
 	SetBucketLifecycle(ctx context.Context, bucket *control.Bucket, rules lifecycle.Rules, hasVaryingTransitionSize bool) (*control.Configuration, error)
 	SetBucketNotifications(ctx context.Context, bucket *control.Bucket, rules notification.Rules) error
+	SetBucketObjectLock(ctx context.Context, change control.SetBucketObjectLock) (*control.Configuration, error)
 	SetBucketPolicy(ctx context.Context, bucket *control.Bucket, replacement *policy.Policy) error
 	SetBucketTags(ctx context.Context, bucket *control.Bucket, tags []object.Pair) error
 	SetBucketVersioning(ctx context.Context, bucket *control.Bucket, status control.VersioningStatus) (*control.Configuration, error)

@@ -25,7 +25,7 @@ func deleteObject(r *request) error {
 	if condition.IfAbsent {
 		return newNotImplementedError("DELETE with If-None-Match")
 	}
-	deletion := gateway.Deletion{Name: r.key, VersionID: r.versionID, Owner: r.identity.User, Condition: condition}
+	deletion := gateway.Deletion{Name: r.key, VersionID: r.versionID, Owner: r.identity.User, Condition: condition, BypassesGovernance: r.authorizeBypass(r.key, r.versionID)}
 	if _, err := r.reportWrite(r.server.gateway.DeleteVersion(r.server.ctx, r.bucket, deletion)); err != nil {
 		return err
 	}
@@ -102,6 +102,7 @@ func (r *request) runPermittedDeletions(deletions []gateway.Deletion) []gateway.
 			results[index].Err = r.authorizeIfMatch(deletion.Name, deletion.VersionID, deletion.Condition.IfMatch)
 		}
 		if results[index].Err == nil {
+			deletion.BypassesGovernance = r.authorizeBypass(deletion.Name, deletion.VersionID)
 			permitted, indexes = append(permitted, deletion), append(indexes, index)
 		}
 	}

@@ -26,13 +26,15 @@ func (o *operation) changesObjects() bool {
 	return o.isWrite() && o.resource == onObject && o.subresource != "uploadId" && o.subresource != "uploads"
 }
 
-// runWrite calls the handler of a write, and then waits for the other cluster if the request or its bucket asks for that.
+// runWrite calls the handler of a write, and then waits for the other cluster if the request, its operation or its bucket asks for that.
 func (r *request) runWrite() error {
 	durability := control.Durability(cmp.Or(r.Headers.Get(durabilityHeader), r.Query.Get(durabilityHeader)))
 	if durability != "" {
 		if err := durability.Validate(); err != nil {
 			return err
 		}
+	} else if r.operation.editsLock() {
+		durability = control.DurabilityBothClusters
 	} else if r.bucket.Bucket != nil {
 		durability = r.bucket.Durability
 	}

@@ -175,6 +175,9 @@ func (r *request) addObjectHeaders(record *object.Record, selected *selection) {
 		r.addHeader("x-amz-tagging-count", strconv.Itoa(len(record.Tags.Values)))
 	}
 	content := &record.Content
+	if content.Lock != nil {
+		r.addLockHeaders(record)
+	}
 	if selected.isPartial {
 		r.http.SetStatusCode(fasthttp.StatusPartialContent)
 		r.addHeader("Content-Range", selected.formatContentRange(content.Size))

@@ -48,6 +48,9 @@ func (r *request) parseMetadata(headers auth.Fields) (metadata gateway.Metadata,
 	if metadata.Tags, err = parseTagHeader(headers.Get("x-amz-tagging")); err != nil {
 		return metadata, err
 	}
+	if metadata.Lock, err = r.parseLockHeaders(headers); err != nil {
+		return metadata, err
+	}
 	metadata.Grants, _, err = r.parseACLHeaders(headers, r.bucket.Owner)
 	return metadata, err
 }

@@ -65,12 +65,16 @@ func listParameters(names ...string) []string {
 var operations = []operation{
 	{"PutObjectTagging", "PUT", onObject, "tagging", checkedByHandler, policy.PutObjectTagging, putObjectTagging, versionParameters},
 	{"PutObjectAcl", "PUT", onObject, "acl", checkedByHandler, policy.PutObjectACL, putObjectACL, versionParameters},
+	{"PutObjectRetention", "PUT", onObject, "retention", checkedByHandler, policy.PutObjectRetention, putObjectRetention, versionParameters},
+	{"PutObjectLegalHold", "PUT", onObject, "legal-hold", checkedByHandler, policy.PutObjectLegalHold, putObjectLegalHold, versionParameters},
 	{"UploadPartCopy", "PUT", onObject, "uploadId", needsUserWithAction, policy.PutObject, copyPart, partParameters},
 	{"UploadPart", "PUT", onObject, "uploadId", needsUserWithAction, policy.PutObject, uploadPart, partParameters},
 	{"CopyObject", "PUT", onObject, "", needsUserWithAction, policy.PutObject, copyObject, nil},
 	{"PutObject", "PUT", onObject, "", needsAction, policy.PutObject, putObject, nil},
 	{"GetObjectTagging", "GET", onObject, "tagging", checkedByHandler, policy.GetObjectTagging, getObjectTagging, versionParameters},
 	{"GetObjectAcl", "GET", onObject, "acl", checkedByHandler, policy.GetObjectACL, getObjectACL, versionParameters},
+	{"GetObjectRetention", "GET", onObject, "retention", checkedByHandler, policy.GetObjectRetention, getObjectRetention, versionParameters},
+	{"GetObjectLegalHold", "GET", onObject, "legal-hold", checkedByHandler, policy.GetObjectLegalHold, getObjectLegalHold, versionParameters},
 	{"GetObjectAttributes", "GET", onObject, "attributes", checkedByHandler, policy.GetObjectAttributes, getObjectAttributes, versionParameters},
 	{"ListParts", "GET", onObject, "uploadId", needsUserWithAction, policy.ListMultipartUploadParts, listParts, []string{"max-parts", "part-number-marker", "encoding-type"}},
 	{"GetObject", "GET", onObject, "", checkedByHandler, policy.GetObject, getObject, readParameters},
@@ -114,6 +118,7 @@ var operations = []operation{
 	{"HeadBucket", "HEAD", onBucket, "", needsAction, policy.ListBucket, addBucketCheck(headBucket), nil},
 	{"PutBucketAcl", "PUT", onBucket, "acl", needsAction, policy.PutBucketACL, putBucketACL, nil},
 	{"PutBucketVersioning", "PUT", onBucket, "versioning", needsAction, policy.PutBucketVersioning, putBucketVersioning, nil},
+	{"PutObjectLockConfiguration", "PUT", onBucket, "object-lock", needsAction, policy.PutBucketObjectLockConfiguration, putObjectLockConfiguration, nil},
 	{"PutBucketCors", "PUT", onBucket, "cors", needsAction, policy.PutBucketCORS, putBucketCORS, nil},
 	{"CreateBucket", "PUT", onBucket, "", needsUser, 0, createBucket, nil},
 	{"DeleteBucketCors", "DELETE", onBucket, "cors", needsAction, policy.PutBucketCORS, deleteBucketCORS, nil},
@@ -183,7 +188,7 @@ func newMethodError(method string) error {
 }
 
 // checkHeaders refuses a header that asks for a feature that does not exist,
-// such as encryption, object lock or another storage class.
+// such as encryption or another storage class.
 func checkHeaders(headers []object.Pair) error {
 	for _, header := range headers {
 		if name, isAmazon := strings.CutPrefix(header.Name, "x-amz-"); isAmazon && !isSupportedHeader(name, header.Value) {
@@ -202,7 +207,8 @@ func isSupportedHeader(name, value string) bool {
 		"copy-source", "copy-source-range", "copy-source-if-match", "copy-source-if-none-match",
 		"copy-source-if-modified-since", "copy-source-if-unmodified-since",
 		"sdk-checksum-algorithm", "checksum-algorithm", "checksum-mode", "checksum-type", "mp-object-size",
-		"skip-destination-validation", "object-attributes", "max-parts", "part-number-marker":
+		"skip-destination-validation", "object-attributes", "max-parts", "part-number-marker",
+		"object-lock-mode", "object-lock-retain-until-date", "object-lock-legal-hold":
 		return true
 	case "user-agent", "api-version", "cf-id", "te", "request-payer", "optional-object-attributes", "bypass-governance-retention":
 		return true // These describe the client, or permit something without requiring it.
@@ -214,9 +220,11 @@ func isSupportedHeader(name, value string) bool {
 		return value == storageClass
 	case "object-ownership":
 		return control.ObjectOwnership(value).IsValid()
-	case "bucket-object-lock-enabled", "server-side-encryption-bucket-key-enabled":
+	case "bucket-object-lock-enabled":
+		return strings.EqualFold(value, "true") || strings.EqualFold(value, "false")
+	case "server-side-encryption-bucket-key-enabled":
 		return strings.EqualFold(value, "false")
-	case "object-lock-legal-hold", "object-lock-event-hold":
+	case "object-lock-event-hold":
 		return value == "OFF"
 	case "bucket-namespace":
 		return value == "global"

@@ -29,18 +29,25 @@ func decodeEntryResult(encoded byte) EntryResult {
 func (e *DirtyEntry) GetEpoch() object.Epoch { return e.OldestChange.Version.Epoch }
 
 // FindChanges returns the registers of record that the entry stands for. The answer
-// selects bodies to attach and feeds the drain report; convergence never depends on it.
+// selects bodies to attach and feeds the drain report; convergence never depends on it. An edit of the lock counts as one of the headers.
 func (e *DirtyEntry) FindChanges(record *object.Record) object.Registers {
 	if e.GetEpoch() == 0 {
 		return object.AllRegisters
 	}
 	var changed object.Registers
 	for index, version := range record.GetVersions() {
-		if topology.GetOwner(version.Epoch) == topology.GetOwner(e.GetEpoch()) && !e.OldestChange.Version.After(version) {
+		if e.includesVersion(version) {
 			changed |= 1 << index
 		}
 	}
+	if lock := record.Content.Lock; lock != nil && (e.includesVersion(lock.RetentionVersion) || e.includesVersion(lock.LegalHoldVersion)) {
+		changed |= object.HeadersRegister
+	}
 	return changed
+}
+
+func (e *DirtyEntry) includesVersion(version object.Version) bool {
+	return topology.GetOwner(version.Epoch) == topology.GetOwner(e.GetEpoch()) && !e.OldestChange.Version.After(version)
 }
 
 // ComputeResult says what became of the entry's changes, given the peer's answer to

@@ -3820,8 +3820,8 @@ func (z Erasure) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ExpireObjects) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint32(o, uint32(z.Epoch))
 	o = msgp.AppendUint64(o, z.Revision)
 	o = msgp.AppendInt64(o, z.Time)
@@ -3836,6 +3836,7 @@ func (z *ExpireObjects) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint32(o, uint32(z.ClusterVersion))
 	o = msgp.AppendUint32(o, uint32(z.HoldEpoch))
+	o = msgp.AppendInt64(o, z.LockTime)
 	return
 }
 
@@ -3937,6 +3938,14 @@ func (z *ExpireObjects) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.LockTime, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LockTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3955,7 +3964,7 @@ func (z *ExpireObjects) Msgsize() (s int) {
 	for za0001 := range z.Expiries {
 		s += z.Expiries[za0001].Msgsize()
 	}
-	s += msgp.Uint32Size + msgp.Uint32Size
+	s += msgp.Uint32Size + msgp.Uint32Size + msgp.Int64Size
 	return
 }
 
@@ -4560,6 +4569,124 @@ func (z *Hold) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Hold) Msgsize() (s int) {
 	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *LockRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o = msgp.AppendInt64(o, z.Time)
+	o = msgp.AppendBool(o, z.BypassesGovernance)
+	o = msgp.AppendBool(o, z.IsKeyUnsettled)
+	o = msgp.AppendUint32(o, z.ForcedIncarnation)
+	if z.Retention == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Retention.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Retention")
+			return
+		}
+	}
+	o = msgp.AppendString(o, string(z.LegalHold))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *LockRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Time, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Time")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.BypassesGovernance, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BypassesGovernance")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsKeyUnsettled, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsKeyUnsettled")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ForcedIncarnation, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ForcedIncarnation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Retention = nil
+		} else {
+			if z.Retention == nil {
+				z.Retention = new(object.Retention)
+			}
+			bts, err = z.Retention.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Retention")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 string
+			zb0002, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LegalHold")
+				return
+			}
+			z.LegalHold = object.LegalHold(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *LockRequest) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size
+	if z.Retention == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Retention.Msgsize()
+	}
+	s += msgp.StringPrefixSize + len(string(z.LegalHold))
 	return
 }
 
@@ -8953,8 +9080,8 @@ func (z Versioning) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 23
-	o = append(o, 0xdc, 0x0, 0x17)
+	// array header, size 24
+	o = append(o, 0xdc, 0x0, 0x18)
 	o, err = z.Request.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Request")
@@ -9034,6 +9161,15 @@ func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint32(o, uint32(z.WindowEpoch))
+	if z.Lock == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Lock.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Lock")
+			return
+		}
+	}
 	return
 }
 
@@ -9332,6 +9468,25 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Lock = nil
+		} else {
+			if z.Lock == nil {
+				z.Lock = new(LockRequest)
+			}
+			bts, err = z.Lock.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lock")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9381,6 +9536,11 @@ func (z *Write) Msgsize() (s int) {
 		s += z.Restated.Msgsize()
 	}
 	s += msgp.Uint32Size
+	if z.Lock == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Lock.Msgsize()
+	}
 	return
 }
 

@@ -21,6 +21,7 @@ type ExpireObjects struct {
 	Expiries       []Expiry
 	ClusterVersion release.ClusterVersion // As in Write.
 	HoldEpoch      object.Epoch           // As in Write.
+	LockTime       int64                  // LockRequest.Time, or zero unless the bucket has object lock.
 }
 
 // Expiry is a conditional delete, or the abort of UploadID if that is set. Its fields are as in Write.
@@ -36,6 +37,9 @@ func (e *ExpireObjects) makeWrite(expiry Expiry) *Write {
 		Epoch: e.Epoch, Revision: e.Revision, Time: e.Time, Operation: OperationDelete, Record: &object.Record{Content: object.Content{Owner: e.MarkerOwner}},
 		Key: expiry.Key, Versioning: expiry.Versioning, Condition: &expiry.Condition, UploadID: expiry.UploadID, ClusterVersion: e.ClusterVersion,
 		HoldEpoch: e.HoldEpoch,
+	}
+	if e.LockTime != 0 {
+		write.Lock = &LockRequest{Time: e.LockTime}
 	}
 	if expiry.UploadID != nil {
 		write.Operation = OperationAbortUpload

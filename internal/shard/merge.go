@@ -132,6 +132,9 @@ func (m *Merge) evaluateOffer(source view, holdsEpoch bool, row *recordRow, offe
 	if changesHistory {
 		effect.Changed |= object.ACLRegister
 	}
+	if merged.Content.Lock != nil && *merged.Content.Lock != local.Content.GetLock() {
+		effect.Changed |= object.HeadersRegister
+	}
 	if m.HasUnits && restoreModifiedAt(&merged, &offer.Record) {
 		effect.Changed |= object.HeadersRegister
 	}

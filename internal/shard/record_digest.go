@@ -6,6 +6,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/epochstore/epochstore/internal/base/codec"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/release"
 )
@@ -30,7 +31,7 @@ func (d Digest) Subtract(other Digest) Digest {
 }
 
 // digestRecord returns the digest of the record of key. It covers the registers' versions, the body's size and MD5, and
-// the headers, tags and grants that a read shows. The hash is part of the storage format.
+// the headers, tags, grants and lock that a read shows. The hash is part of the storage format.
 func digestRecord(key object.Key, record *object.Record) Digest {
 	if !record.IsVisible() || !key.IsObjectOrVersion() {
 		return Digest{}
@@ -50,6 +51,9 @@ func digestRecord(key object.Key, record *object.Record) Digest {
 	}
 	for _, grant := range record.ACL.Grants {
 		hash = xxh3.HashStringSeed(string(grant.Grantee), hash+uint64(grant.Permission))
+	}
+	if lock := record.Content.Lock; lock != nil {
+		hash = xxh3.HashSeed(codec.Encode(lock), hash)
 	}
 	return Digest{Sum: hash, RecordCount: 1}
 }

@@ -64,18 +64,20 @@ func (w *Write) validate(bodySize int64) error {
 		isComplete = w.Part != nil && w.UploadID != nil
 	case OperationAbortUpload:
 		isComplete = w.UploadID != nil
+	case OperationEditLock:
+		isComplete = w.Lock != nil && w.Versioning != VersioningOff
 	default:
 		return fmt.Errorf("operation %d is unknown", w.Operation)
 	}
 	switch {
-	case w.Versioning > VersioningExact, w.Versioning == VersioningExact && w.Operation != OperationDelete && w.Operation != OperationEdit:
+	case w.Versioning > VersioningExact, w.Versioning == VersioningExact && w.Operation != OperationDelete && w.Operation != OperationEdit && w.Operation != OperationEditLock:
 		return fmt.Errorf("operation %d cannot have versioning %d", w.Operation, w.Versioning)
 	case !w.Key.IsObject() && (w.Versioning != VersioningExact || !w.Key.IsVersion() || w.Key.IsCurrentVersion()):
 		return fmt.Errorf("key %q is in namespace %d, expected an object", w.Key.Name, w.Key.GetNamespace())
 	case w.Restated != nil && w.Operation != OperationPut && w.Operation != OperationEdit && w.Operation != OperationPutPart:
 		return fmt.Errorf("operation %d cannot have a RestatedState", w.Operation)
 	case !isComplete:
-		return fmt.Errorf("operation %d lacks its Record, UploadID or Part", w.Operation)
+		return fmt.Errorf("operation %d lacks its Record, UploadID, Part or Lock", w.Operation)
 	case w.isSelfCopy() && w.Versioning == VersioningOff:
 		return fmt.Errorf("a self-copy cannot have versioning %d", w.Versioning)
 	case w.Operation == OperationPut && w.Packed == nil && w.Record.Content.IsInline():

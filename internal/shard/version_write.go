@@ -33,6 +33,9 @@ func (w *Write) changeVersion(tx *transaction, result *WriteResult) (status Writ
 	if err != nil || status != StatusApplied {
 		return status, err
 	}
+	if w.Lock.mustAwaitSettlement(tx, &row.Record, w.Operation == OperationDelete) {
+		return StatusKeyUnsettled, nil
+	}
 	result.Target = new(row.Record.Content.GetVersionInfo())
 	if w.Key.IsVersion() { // It may be missing, or have yet to drain.
 		id := w.Key.GetVersionID()
@@ -44,6 +47,9 @@ func (w *Write) changeVersion(tx *transaction, result *WriteResult) (status Writ
 	}
 	if status := w.Condition.evaluate(&row.Record); status != StatusApplied {
 		return status, nil
+	}
+	if w.Operation == OperationEditLock {
+		return w.editLock(tx, row, result)
 	}
 	if w.isSelfCopy() {
 		return w.addSelfCopy(tx, row.Record, result)

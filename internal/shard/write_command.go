@@ -34,6 +34,8 @@ const (
 	OperationCreateUpload
 	// OperationDeletePrefix deletes every object and upload whose name starts with Key.Name.
 	OperationDeletePrefix
+	// OperationEditLock sets the retention or the legal hold of one version from Lock.
+	OperationEditLock
 )
 
 // Write is a user's change. Its result is a WriteResult.
@@ -70,6 +72,7 @@ type Write struct {
 	Restated *RestatedState
 	// WindowEpoch is the epoch that was active ReplacedStateWindow before Time. It is zero unless IsACLDocument is set.
 	WindowEpoch object.Epoch
+	Lock        *LockRequest // Nil unless the bucket has object lock.
 
 	leaderClock object.ClockReading `msg:"-"` // See SetLeaderClock.
 }
@@ -129,6 +132,7 @@ const (
 	StatusExpired       // Sequence is below OldestPending; nobody awaits this result.
 	StatusKeyUnsettled  // The write must wait until IsKeyUnsettled is false.
 	StatusStateReplaced // The drain has just replaced what Restated describes.
+	StatusLocked        // A retention or a legal hold forbids the write.
 )
 
 // WriteResult is the result of a Write.

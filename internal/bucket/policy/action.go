@@ -29,6 +29,11 @@ const (
 	PutObject
 	AbortMultipartUpload
 	ListMultipartUploadParts
+	GetObjectRetention
+	PutObjectRetention
+	GetObjectLegalHold
+	PutObjectLegalHold
+	BypassGovernanceRetention
 
 	ListBucket
 	ListBucketVersions
@@ -52,6 +57,7 @@ const (
 	GetLifecycleConfiguration
 	PutLifecycleConfiguration
 	GetBucketObjectLockConfiguration
+	PutBucketObjectLockConfiguration
 	GetBucketTagging
 	PutBucketTagging
 	GetBucketNotification
@@ -62,7 +68,8 @@ const (
 	bucketActions        = allActions &^ objectActions
 
 	// version4Actions are unknown to the nodes of cluster version 3, which could not parse a policy that depends on one.
-	version4Actions = GetBucketTagging | PutBucketTagging | GetBucketNotification | PutBucketNotification
+	version4Actions = GetBucketTagging | PutBucketTagging | GetBucketNotification | PutBucketNotification |
+		PutBucketObjectLockConfiguration | GetObjectRetention | PutObjectRetention | GetObjectLegalHold | PutObjectLegalHold | BypassGovernanceRetention
 )
 
 var actionsByName = map[string]Action{
@@ -75,6 +82,8 @@ var actionsByName = map[string]Action{
 	"DeleteObjectTagging": DeleteObjectTagging, "DeleteObjectVersionTagging": DeleteObjectVersionTagging,
 	"DeleteObject": DeleteObject, "DeleteObjectVersion": DeleteObjectVersion,
 	"PutObject": PutObject, "AbortMultipartUpload": AbortMultipartUpload, "ListMultipartUploadParts": ListMultipartUploadParts,
+	"GetObjectRetention": GetObjectRetention, "PutObjectRetention": PutObjectRetention, "BypassGovernanceRetention": BypassGovernanceRetention,
+	"GetObjectLegalHold": GetObjectLegalHold, "PutObjectLegalHold": PutObjectLegalHold,
 
 	"ListBucket": ListBucket, "ListBucketVersions": ListBucketVersions, "ListBucketMultipartUploads": ListBucketMultipartUploads,
 	"DeleteBucket": DeleteBucket, "GetBucketLocation": GetBucketLocation,
@@ -87,8 +96,8 @@ var actionsByName = map[string]Action{
 	"GetBucketOwnershipControls": GetBucketOwnershipControls, "PutBucketOwnershipControls": PutBucketOwnershipControls,
 	"GetLifecycleConfiguration": GetLifecycleConfiguration, "PutLifecycleConfiguration": PutLifecycleConfiguration,
 	"GetBucketNotification": GetBucketNotification, "PutBucketNotification": PutBucketNotification,
-	"GetBucketObjectLockConfiguration": GetBucketObjectLockConfiguration,
-	"GetBucketTagging":                 GetBucketTagging, "PutBucketTagging": PutBucketTagging,
+	"GetBucketObjectLockConfiguration": GetBucketObjectLockConfiguration, "PutBucketObjectLockConfiguration": PutBucketObjectLockConfiguration,
+	"GetBucketTagging": GetBucketTagging, "PutBucketTagging": PutBucketTagging,
 }
 
 // GetVersionAction returns the action that replaces a in a request with a version ID.
@@ -123,5 +132,5 @@ func (p *parser) recordActions(actions Action) {
 	p.policy.needsVersion4Actions = p.policy.needsVersion4Actions || actions&^version4Actions == 0
 }
 
-// NeedsVersion4Actions reports whether the policy is invalid without the actions of cluster version 4. p may be nil.
+// NeedsVersion4Actions reports whether the policy is invalid without the actions and condition keys of cluster version 4. p may be nil.
 func (p *Policy) NeedsVersion4Actions() bool { return p != nil && p.needsVersion4Actions }

@@ -23,6 +23,8 @@ func (p *parser) parseCondition(operatorName, keyName string, value any, actions
 	if c.key, err = findConditionKey(keyName, actions); err != nil {
 		return c, err
 	}
+	p.recordActions(c.key.actions & actions)
+	p.policy.needsVersion4Actions = p.policy.needsVersion4Actions || c.key.needsVersion4
 	selected, err := c.setOperator(operatorName)
 	if err != nil {
 		return c, err

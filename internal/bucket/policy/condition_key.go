@@ -10,9 +10,10 @@ import (
 
 const (
 	listActions = ListBucket | ListBucketVersions | ListBucketMultipartUploads
-	// An upload with grants and tags needs three actions, each of which sees its headers and tags.
-	aclActions     = PutObject | PutObjectACL | PutObjectVersionACL | PutObjectTagging | PutBucketACL
-	taggingActions = PutObject | PutObjectTagging | PutObjectVersionTagging | PutObjectACL
+	// An upload with grants and tags needs three actions, and up to two more with a lock. Each sees its headers, tags and lock.
+	aclActions     = PutObject | PutObjectACL | PutObjectVersionACL | PutObjectTagging | PutBucketACL | PutObjectRetention | PutObjectLegalHold
+	taggingActions = PutObject | PutObjectTagging | PutObjectVersionTagging | PutObjectACL | PutObjectRetention | PutObjectLegalHold
+	lockActions    = PutObject | PutObjectACL | PutObjectTagging | PutObjectRetention | PutObjectLegalHold
 	// recordlessActions do not read the object that they affect.
 	recordlessActions = PutObject | DeleteObject | DeleteObjectVersion | AbortMultipartUpload | ListMultipartUploadParts
 )
@@ -25,6 +26,7 @@ type conditionKey struct {
 	isUnknown        func(*Request) bool // May be nil.
 	isDeferrable     bool                // See Request.IsPreliminary.
 	identifiesClient bool
+	needsVersion4    bool // The nodes of cluster version 3 do not know the key.
 	isExistingTag    bool
 	// listCaseVariants returns the values of the tags whose names differ from the key's only in case. It may be nil.
 	listCaseVariants func(*Request) []string
@@ -75,6 +77,11 @@ var conditionKeys = map[string]*conditionKey{
 	"s3:x-amz-metadata-directive": newWriteHeaderKey("x-amz-metadata-directive"),
 	"s3:x-amz-storage-class":      newWriteHeaderKey("x-amz-storage-class"),
 	"s3:requestobjecttagkeys":     {valueType: typeString, actions: taggingActions, isDeferrable: true, getValues: listTagNames},
+
+	"s3:object-lock-mode":                     newLockKey(typeString, func(r *Request) []string { return listUnlessEmpty(string(r.Lock.Retention.Mode)) }),
+	"s3:object-lock-legal-hold":               newLockKey(typeString, func(r *Request) []string { return listUnlessEmpty(string(r.Lock.LegalHold)) }),
+	"s3:object-lock-retain-until-date":        newLockKey(typeDate, getRetainUntilDate),
+	"s3:object-lock-remaining-retention-days": newLockKey(typeNumber, getRemainingRetentionDays),
 }
 
 // findConditionKey returns the named key for a statement with the given actions. Case is ignored, except in the name of a tag.
@@ -121,6 +128,26 @@ func newWriteHeaderKey(name string) *conditionKey {
 		valueType: typeString, actions: aclActions, isDeferrable: true,
 		getValues: func(r *Request) []string { return findValue(r.WriteHeaders, name) },
 	}
+}
+
+func newLockKey(types valueType, getValues func(*Request) []string) *conditionKey {
+	return &conditionKey{valueType: types, actions: lockActions, isDeferrable: true, needsVersion4: true, getValues: getValues}
+}
+
+func getRetainUntilDate(r *Request) []string {
+	if r.Lock.Retention.Mode == "" {
+		return nil
+	}
+	return []string{strconv.FormatInt(r.Lock.Retention.Until/1000, 10)}
+}
+
+// getRemainingRetentionDays rounds up, so that no retention exceeds a limit in days.
+func getRemainingRetentionDays(r *Request) []string {
+	const dayMilliseconds = 24 * 60 * 60 * 1000
+	if r.Lock.Retention.Mode == "" {
+		return nil
+	}
+	return []string{strconv.FormatInt((r.Lock.Retention.Until-r.Time.UnixMilli()+dayMilliseconds-1)/dayMilliseconds, 10)}
 }
 
 func getUnixTime(r *Request) []string { return []string{strconv.FormatInt(r.Time.Unix(), 10)} }

@@ -30,7 +30,7 @@ type Request struct {
 	// IsPrefix asks for every version of every key that starts with Key. A Deny
 	// applies if it matches any of them, and an Allow only if it matches all.
 	IsPrefix bool
-	// IsPreliminary resolves the conditions on Record, Tags and WriteHeaders in the
+	// IsPreliminary resolves the conditions on Record, Tags, Lock and WriteHeaders in the
 	// user's favor. The caller must evaluate those in another Request.
 	IsPreliminary bool
 
@@ -50,6 +50,7 @@ type Request struct {
 	Headers      []object.Pair // Of the HTTP request, with lower-case names.
 	WriteHeaders []object.Pair // Headers, or the fields of a form upload.
 	Tags         []object.Pair // What the request stores.
+	Lock         object.Lock   // What the request states, without the bucket's default retention.
 }
 
 func (r *Request) getUserID() string { return cmp.Or(string(r.User), anonymousUserID) }

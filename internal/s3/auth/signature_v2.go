@@ -64,7 +64,7 @@ func (v *Verifier) verifyV2(request *Request, accessKeyID, date, signature strin
 		path = "/" + request.HostBucket + path
 	}
 	// Clients do not sign these, so anyone could add one to a signed request for another operation.
-	if slices.ContainsFunc([]string{"ownershipControls", "policyStatus", "publicAccessBlock"}, request.Query.Has) {
+	if slices.ContainsFunc([]string{"legal-hold", "ownershipControls", "policyStatus", "publicAccessBlock", "retention"}, request.Query.Has) {
 		return Identity{}, s3error.New(s3error.NotImplemented, "Signature Version 2 does not cover this operation. Use %s.", algorithmV4)
 	}
 	subresources := formatSubresourcesV2(request.Query)

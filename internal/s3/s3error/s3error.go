@@ -34,6 +34,7 @@ const (
 	InvalidAccessKeyID                Code = "InvalidAccessKeyId"
 	InvalidArgument                   Code = "InvalidArgument"
 	InvalidBucketACLWithOwnership     Code = "InvalidBucketAclWithObjectOwnership"
+	InvalidBucketState                Code = "InvalidBucketState"
 	InvalidBucketName                 Code = "InvalidBucketName"
 	InvalidDigest                     Code = "InvalidDigest"
 	InvalidPart                       Code = "InvalidPart"
@@ -41,6 +42,7 @@ const (
 	InvalidPartOrder                  Code = "InvalidPartOrder"
 	InvalidPolicyDocument             Code = "InvalidPolicyDocument"
 	InvalidRange                      Code = "InvalidRange"
+	InvalidRetentionPeriod            Code = "InvalidRetentionPeriod"
 	InvalidRequest                    Code = "InvalidRequest"
 	InvalidTag                        Code = "InvalidTag"
 	InvalidURI                        Code = "InvalidURI"
@@ -59,6 +61,7 @@ const (
 	NoSuchCORSConfiguration           Code = "NoSuchCORSConfiguration"
 	NoSuchKey                         Code = "NoSuchKey"
 	NoSuchLifecycleConfiguration      Code = "NoSuchLifecycleConfiguration"
+	NoSuchObjectLockConfiguration     Code = "NoSuchObjectLockConfiguration"
 	NoSuchPublicAccessBlock           Code = "NoSuchPublicAccessBlockConfiguration"
 	NoSuchTagSet                      Code = "NoSuchTagSet"
 	NoSuchUpload                      Code = "NoSuchUpload"
@@ -83,11 +86,11 @@ func (c Code) GetStatus() int {
 	case AccessDenied, AccessForbidden, InvalidAccessKeyID, RequestTimeTooSkewed, SignatureDoesNotMatch:
 		return http.StatusForbidden
 	case NoSuchBucket, NoSuchBucketPolicy, NoSuchCORSConfiguration, NoSuchKey, NoSuchUpload, NoSuchVersion, ObjectLockConfigurationNotFound,
-		NoSuchChangeFeed, NoSuchLifecycleConfiguration, NoSuchPublicAccessBlock, NoSuchTagSet, OwnershipControlsNotFound:
+		NoSuchChangeFeed, NoSuchLifecycleConfiguration, NoSuchObjectLockConfiguration, NoSuchPublicAccessBlock, NoSuchTagSet, OwnershipControlsNotFound:
 		return http.StatusNotFound
 	case MethodNotAllowed:
 		return http.StatusMethodNotAllowed
-	case BucketAlreadyExists, BucketAlreadyOwnedByYou, BucketNotEmpty, OperationAborted:
+	case BucketAlreadyExists, BucketAlreadyOwnedByYou, BucketNotEmpty, InvalidBucketState, OperationAborted:
 		return http.StatusConflict
 	case ExpiredCursor:
 		return http.StatusGone

@@ -44,7 +44,8 @@ func observeRead(replica *shard.Shard, readKey object.Key, record *object.Record
 	return []observation{{shard: replica, version: version, includesKey: includesKey}}, err
 }
 
-// makeKeyFilter returns an observation.includesKey for keys. A key of an object or a version stands for that object's whole unit.
+// makeKeyFilter returns an observation.includesKey for keys. A key of an object or a version stands for that object's whole unit,
+// and one without a name for its whole bucket.
 func makeKeyFilter(keys iter.Seq[object.Key]) func(object.Key) bool {
 	findUnit := func(key object.Key) object.Key {
 		if key.IsInUnit() {
@@ -56,7 +57,7 @@ func makeKeyFilter(keys iter.Seq[object.Key]) func(object.Key) bool {
 	for key := range keys {
 		included[findUnit(key)] = true
 	}
-	return func(key object.Key) bool { return included[findUnit(key)] }
+	return func(key object.Key) bool { return included[findUnit(key)] || included[object.Key{Bucket: key.GetBucketID()}] }
 }
 
 // observeUpload returns the observation of a listing of an upload's parts. A completed upload ends on the peer only with the arrival of its object.

@@ -28,7 +28,7 @@ func (s *Server) SetShippingRequester(requester ShippingRequester) {
 }
 
 // AwaitShipping waits until the peer has merged the changes to keys that the shard had applied before the call. A key of an
-// object stands for all its versions. It returns that peer's incarnation, or zero if the peer is unreachable.
+// object stands for all its versions, and one without a name for its whole bucket. It returns that peer's incarnation, or zero if the peer is unreachable.
 func (r *Router) AwaitShipping(ctx context.Context, address Address, keys []object.Key) (peerIncarnation uint64, err error) {
 	for wait := (shippingWait{Keys: keys}); ; {
 		var reply shippingWait

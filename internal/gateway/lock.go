@@ -1,0 +1,83 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/shard"
+)
+
+// The refusals of a bucket with object lock. None has an effect.
+var (
+	ErrLocked              = errors.New("the version is protected by object lock")
+	ErrPurgeOfLockedBucket = errors.New("a bucket with object lock cannot be purged; delete its unlocked versions by their IDs")
+
+	errLockUnsettled = fmt.Errorf("%w, and those may lock or remove this version", ErrKeyUnsettled)
+)
+
+// LockEdit replaces either the retention or the legal hold of one version.
+type LockEdit struct {
+	VersionID          object.VersionID
+	Retention          *object.Retention // Nil in an edit of LegalHold. The zero Retention removes it.
+	LegalHold          object.LegalHold
+	BypassesGovernance bool
+}
+
+// EditLock applies edit in a bucket that accepts locks. It fails with ErrLocked if the present retention forbids that.
+func (g *Gateway) EditLock(ctx context.Context, bucket Bucket, name string, edit LockEdit, condition Condition) (WriteResult, error) {
+	write := g.newWrite(shard.OperationEditLock, bucket, name, condition)
+	write.Lock, write.bypassesGovernance = &shard.LockRequest{Retention: edit.Retention, LegalHold: edit.LegalHold}, edit.BypassesGovernance
+	return g.commitToVersion(ctx, bucket, write, edit.VersionID)
+}
+
+// dependsOnLock reports whether write removes a version or edits its lock.
+func (write *pendingWrite) dependsOnLock() bool {
+	return write.Operation == shard.OperationEditLock || write.Operation == shard.OperationDelete && write.Versioning == shard.VersioningExact
+}
+
+// setLockRules prepares one attempt of write in current, a bucket that guards locks.
+func (g *Gateway) setLockRules(ctx context.Context, write *pendingWrite, configuration *control.Configuration, current *control.Bucket, isKeyUnsettled bool) error {
+	switch {
+	case write.Operation == shard.OperationDeletePrefix:
+		return ErrPurgeOfLockedBucket
+	case write.Operation == shard.OperationPut:
+		write.setDefaultRetention(current.DefaultRetention)
+	case write.dependsOnLock():
+		now, err := g.control.ReadMajorityTime(ctx)
+		if err != nil {
+			return newUnavailableError(fmt.Errorf("read the clocks of the control voters: %w", err))
+		}
+		if write.Lock == nil {
+			write.Lock = new(shard.LockRequest)
+		}
+		write.Lock.Time, write.Lock.BypassesGovernance = now.Earliest.UnixMilli(), write.bypassesGovernance
+		write.Lock.IsKeyUnsettled, write.Lock.ForcedIncarnation = isKeyUnsettled, configuration.GetForcedIncarnation()
+	}
+	return nil
+}
+
+// setDefaultRetention gives a put the lock that its request stated, with rule in place of a missing retention.
+func (write *pendingWrite) setDefaultRetention(rule control.RetentionRule) {
+	content := &write.Record.Content
+	content.Lock = write.statedLock
+	if lock := content.GetLock(); lock.Retention.Mode == "" && rule.Mode != "" {
+		lock.Retention = rule.ComputeRetention(time.UnixMilli(write.Time))
+		content.Lock = &lock
+	}
+}
+
+// FlushBucket returns once the standby has merged every write to bucket that was decided before configuration.
+// No such write can apply afterwards. Any failure is an ErrOutcomeUnknown.
+func (g *Gateway) FlushBucket(ctx context.Context, bucket Bucket, configuration *control.Configuration) error {
+	if err := g.FenceSettings(ctx, bucket, configuration); err != nil {
+		return err
+	}
+	if !g.AwaitReplication(ctx, bucket, CompletedWrite{IsWholeBucket: true, Cluster: configuration.GetPrimary(), Configuration: configuration}) {
+		return fmt.Errorf("%w: the other cluster has not confirmed the earlier writes to bucket %q", ErrOutcomeUnknown, bucket.Name)
+	}
+	return nil
+}

@@ -29,7 +29,8 @@ var (
 )
 
 func isRepeatable(err error) bool {
-	return errors.Is(err, errStaleConfiguration) || errors.Is(err, errBucketDeleting) || errors.Is(err, errStagedElsewhere) || errors.Is(err, errEvidenceNeeded)
+	return errors.Is(err, errStaleConfiguration) || errors.Is(err, errBucketDeleting) || errors.Is(err, errStagedElsewhere) ||
+		errors.Is(err, errEvidenceNeeded) || errors.Is(err, errLockEvidenceNeeded)
 }
 
 // CheckWritable returns the error, if any, that a write would get before it
@@ -105,6 +106,8 @@ func (g *Gateway) sendUntilFinal(ctx context.Context, bucket Bucket, id topology
 			err = g.restageBlob(ctx, write.Key, body)
 		case errors.Is(err, errEvidenceNeeded):
 			err = g.fetchEvidence(ctx, bucket, write, &evidence)
+		case errors.Is(err, errLockEvidenceNeeded):
+			err = g.fetchLockEvidence(ctx, bucket, write)
 		default:
 			if attemptCount > 1 {
 				time.Sleep(commitRetryDelay)
@@ -161,7 +164,7 @@ func (g *Gateway) sendWrite(ctx context.Context, bucket Bucket, id topology.Shar
 		return WriteResult{}, errEvidenceNeeded
 	}
 	if current.GuardsLocks() {
-		if err := g.setLockRules(ctx, write, configuration, current, evidence.isUnsettled(configuration, current, write.Key, epoch)); err != nil {
+		if err := g.setLockRules(ctx, write, configuration, current, epoch); err != nil {
 			return WriteResult{}, err
 		}
 	}
@@ -216,8 +219,8 @@ func (g *Gateway) sendWrite(ctx context.Context, bucket Bucket, id topology.Shar
 		evidence.hasFoundNoKey = true
 		return WriteResult{}, errEvidenceNeeded
 	}
-	if reply.Status == shard.StatusKeyUnsettled && write.Lock != nil && write.Lock.IsKeyUnsettled {
-		return WriteResult{}, errEvidenceNeeded
+	if reply.Status == shard.StatusKeyUnsettled && write.Lock != nil && write.Lock.IsVersionUnsettled {
+		return WriteResult{}, errLockEvidenceNeeded
 	}
 
 	// A refusal needs the lease too: it is an answer about the current state.

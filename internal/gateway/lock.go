@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/topology"
 )
 
 // The refusals of a bucket with object lock. None has an effect.
@@ -18,6 +20,9 @@ var (
 
 	errLockUnsettled = fmt.Errorf("%w, and those may lock or remove this version", ErrKeyUnsettled)
 )
+
+// errLockEvidenceNeeded is the cause of a failed attempt that fetchLockEvidence removes.
+var errLockEvidenceNeeded = errors.New("the write needs evidence that its version is settled")
 
 // LockEdit replaces either the retention or the legal hold of one version.
 type LockEdit struct {
@@ -34,19 +39,14 @@ func (g *Gateway) EditLock(ctx context.Context, bucket Bucket, name string, edit
 	return g.commitToVersion(ctx, bucket, write, edit.VersionID)
 }
 
-// dependsOnLock reports whether write removes a version or edits its lock.
-func (write *pendingWrite) dependsOnLock() bool {
-	return write.Operation == shard.OperationEditLock || write.Operation == shard.OperationDelete && write.Versioning == shard.VersioningExact
-}
-
 // setLockRules prepares one attempt of write in current, a bucket that guards locks.
-func (g *Gateway) setLockRules(ctx context.Context, write *pendingWrite, configuration *control.Configuration, current *control.Bucket, isKeyUnsettled bool) error {
+func (g *Gateway) setLockRules(ctx context.Context, write *pendingWrite, configuration *control.Configuration, current *control.Bucket, epoch object.Epoch) error {
 	switch {
 	case write.Operation == shard.OperationDeletePrefix:
 		return ErrPurgeOfLockedBucket
 	case write.Operation == shard.OperationPut:
 		write.setDefaultRetention(current.DefaultRetention)
-	case write.dependsOnLock():
+	case write.Operation == shard.OperationEditLock, write.Operation == shard.OperationDelete && write.Versioning == shard.VersioningExact:
 		now, err := g.control.ReadMajorityTime(ctx)
 		if err != nil {
 			return newUnavailableError(fmt.Errorf("read the clocks of the control voters: %w", err))
@@ -55,8 +55,31 @@ func (g *Gateway) setLockRules(ctx context.Context, write *pendingWrite, configu
 			write.Lock = new(shard.LockRequest)
 		}
 		write.Lock.Time, write.Lock.BypassesGovernance = now.Earliest.UnixMilli(), write.bypassesGovernance
-		write.Lock.IsKeyUnsettled, write.Lock.ForcedIncarnation = isKeyUnsettled, configuration.GetForcedIncarnation()
+		write.Lock.IsVersionUnsettled = write.lockSettledEpoch < epoch && configuration.FindUnsettledKeys(current, topology.GetOwner(epoch)).ContainsKey(write.Key)
+		write.Lock.ForcedIncarnation = configuration.GetForcedIncarnation()
 	}
+	return nil
+}
+
+// fetchLockEvidence reads, and if possible pulls, the version that write removes or locks. It fails unless that is settled.
+// The evidence covers no other version, which may still await its body. So write then names the one that was read.
+func (g *Gateway) fetchLockEvidence(ctx context.Context, bucket Bucket, write *pendingWrite) error {
+	bucket.Cluster = 0 // The epoch may have changed since the request began.
+	reply, err := g.readRecord(ctx, bucket, write.GetReadKey(), 0)
+	if err != nil {
+		return err
+	}
+	if epoch := g.control.GetConfiguration().Epoch; reply.settledEpoch < epoch || reply.address.Cluster != topology.GetOwner(epoch) {
+		return errLockUnsettled
+	}
+	if write.Versioning != shard.VersioningExact {
+		current := cmp.Or(reply.Record, new(object.Record))
+		if !current.HasContent() {
+			return bucket.newMissingError(write.Key.Name, object.CurrentVersionID, current.Content.GetVersionInfo(), 0)
+		}
+		write.Key, write.Versioning = write.Key.MakeVersionKey(current.GetVersionID()), shard.VersioningExact
+	}
+	write.lockSettledEpoch = reply.settledEpoch
 	return nil
 }
 

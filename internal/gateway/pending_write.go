@@ -20,6 +20,7 @@ type pendingWrite struct {
 	needsSettledKey    bool
 	statedLock         *object.Lock // That of a put, without the bucket's default retention.
 	bypassesGovernance bool
+	lockSettledEpoch   object.Epoch // No earlier epoch can change the version of Key. See fetchLockEvidence.
 }
 
 func (write *pendingWrite) hasKeyUnits() bool { return write.ClusterVersion >= release.VersionKeyUnits }

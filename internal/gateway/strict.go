@@ -40,7 +40,7 @@ func (g *Gateway) confirmStrictRead(role controlrpc.RoleStatus, settledEpoch obj
 	return nil
 }
 
-// strictEvidence is what the attempts of one write have learned, in a strict bucket or one with object lock.
+// strictEvidence is what the attempts of one write in a strict bucket have learned.
 type strictEvidence struct {
 	settledEpoch object.Epoch // See readEvidence.
 	// hasFoundNoKey is set once an attempt without evidence has found no object. That answer depends on the key's state.
@@ -49,12 +49,7 @@ type strictEvidence struct {
 
 // isMissing reports whether bucket is strict, and an epoch before epoch may still change key.
 func (e *strictEvidence) isMissing(configuration *control.Configuration, bucket *control.Bucket, key object.Key, epoch object.Epoch) bool {
-	return bucket.IsStrict && e.isUnsettled(configuration, bucket, key, epoch)
-}
-
-// isUnsettled is isMissing for any bucket.
-func (e *strictEvidence) isUnsettled(configuration *control.Configuration, bucket *control.Bucket, key object.Key, epoch object.Epoch) bool {
-	return e.settledEpoch < epoch && configuration.FindUnsettledKeys(bucket, topology.GetOwner(epoch)).ContainsKey(key)
+	return bucket.IsStrict && e.settledEpoch < epoch && configuration.FindUnsettledKeys(bucket, topology.GetOwner(epoch)).ContainsKey(key)
 }
 
 // isStateIndependent lists the writes whose success has the same effect whatever drains in. Any other needs its key settled.
@@ -89,7 +84,7 @@ func (write *pendingWrite) mayHaveStaleTarget(target *object.VersionInfo) bool {
 // fetchEvidence reads, and if possible pulls, the state on which write depends. It fails unless that is settled.
 func (g *Gateway) fetchEvidence(ctx context.Context, bucket Bucket, write *pendingWrite, evidence *strictEvidence) error {
 	key := write.GetReadKey()
-	if write.dependsOnLock() {
+	if write.Operation == shard.OperationDelete && write.Versioning == shard.VersioningExact {
 		// No record has this ID, so the origin of the removed version cannot settle those beneath it.
 		key = key.GetObjectKey().MakeVersionKey(object.VersionID{Version: object.HighestVersion})
 	}
@@ -98,11 +93,7 @@ func (g *Gateway) fetchEvidence(ctx context.Context, bucket Bucket, write *pendi
 	if err != nil {
 		return err
 	}
-	// runRead has checked neither unless bucket was strict when the request began.
-	if epoch := g.control.GetConfiguration().Epoch; reply.settledEpoch < epoch || reply.address.Cluster != topology.GetOwner(epoch) {
-		if write.Lock != nil {
-			return errLockUnsettled
-		}
+	if reply.settledEpoch < g.control.GetConfiguration().Epoch { // bucket may be from before it became strict.
 		return ErrStrictUnsettled
 	}
 	evidence.settledEpoch = reply.settledEpoch

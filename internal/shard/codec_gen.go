@@ -4579,7 +4579,7 @@ func (z *LockRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x96)
 	o = msgp.AppendInt64(o, z.Time)
 	o = msgp.AppendBool(o, z.BypassesGovernance)
-	o = msgp.AppendBool(o, z.IsKeyUnsettled)
+	o = msgp.AppendBool(o, z.IsVersionUnsettled)
 	o = msgp.AppendUint32(o, z.ForcedIncarnation)
 	if z.Retention == nil {
 		o = msgp.AppendNil(o)
@@ -4619,9 +4619,9 @@ func (z *LockRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.IsKeyUnsettled, bts, err = msgp.ReadBoolBytes(bts)
+		z.IsVersionUnsettled, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "IsKeyUnsettled")
+			err = msgp.WrapError(err, "IsVersionUnsettled")
 			return
 		}
 		if zb0001--; zb0001 == 0 {

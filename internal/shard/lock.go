@@ -16,9 +16,9 @@ type LockRequest struct {
 	// Time, in Unix milliseconds, is one that a majority of the control voters' clocks have reached. A retention ends by it.
 	Time               int64
 	BypassesGovernance bool
-	// IsKeyUnsettled says that an earlier epoch may have unmerged changes to any version of the key.
-	// Unlike Write.IsKeyUnsettled, the evidence of one version does not clear it.
-	IsKeyUnsettled bool
+	// IsVersionUnsettled says that an earlier epoch may have unmerged changes to the version.
+	// Unlike Write.IsKeyUnsettled, the evidence of another version does not clear it.
+	IsVersionUnsettled bool
 	// ForcedIncarnation is the result of control.Configuration.GetForcedIncarnation. Until the
 	// shard is reconciled for it, the shard may hold a version whose removal the peer has collected.
 	ForcedIncarnation uint32
@@ -30,7 +30,7 @@ type LockRequest struct {
 
 // mustAwaitSettlement reports whether the removal or lock edit of record could meet an unmerged one. r may be nil.
 func (r *LockRequest) mustAwaitSettlement(tx *transaction, record *object.Record, isRemoval bool) bool {
-	if r == nil || !r.IsKeyUnsettled && r.ForcedIncarnation <= tx.state.ReconciledIncarnation {
+	if r == nil || !r.IsVersionUnsettled && r.ForcedIncarnation <= tx.state.ReconciledIncarnation {
 		return false
 	}
 	// A named delete marker never has a lock, and no earlier epoch knows a version of this one.

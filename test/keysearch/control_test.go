@@ -18,6 +18,8 @@ type controlGroup struct {
 	initial       *control.Configuration // It has the users and no bucket.
 	configuration atomic.Pointer[control.Configuration]
 	allowsPulls   atomic.Bool
+	// clockOffset is how far the control voters' clocks are ahead of the nodes'. It is nil except in a history with object lock.
+	clockOffset atomic.Pointer[time.Duration]
 }
 
 func newControlGroup() *controlGroup {
@@ -26,7 +28,7 @@ func newControlGroup() *controlGroup {
 		Clusters: map[topology.Site]*control.Cluster{}, Settings: control.Settings{MinDrainRate: control.DefaultMinDrainRate},
 	}
 	for _, site := range topology.Clusters {
-		configuration.Clusters[site] = &control.Cluster{Placement: [][]topology.NodeID{{getNodeID(site)}}}
+		configuration.Clusters[site] = &control.Cluster{Incarnation: 1, Placement: [][]topology.NodeID{{getNodeID(site)}}}
 		configuration.Nodes = append(configuration.Nodes, topology.Node{ID: getNodeID(site), FailureDomain: "rack"})
 	}
 	g := new(controlGroup)
@@ -43,6 +45,9 @@ func (g *controlGroup) applyCommand(command control.Command) {
 }
 
 func (g *controlGroup) getPrimary() topology.Site { return g.configuration.Load().GetPrimary() }
+
+// readClock needs a clockOffset.
+func (g *controlGroup) readClock() time.Time { return time.Now().Add(*g.clockOffset.Load()) }
 
 func (g *controlGroup) getBucket() *control.Bucket {
 	return g.configuration.Load().GetBucket(bucketName)
@@ -117,7 +122,22 @@ func (c controlClient) GetRole() controlrpc.RoleStatus {
 
 func (controlClient) CorrectWriteTime(_ context.Context, local time.Time) time.Time { return local }
 
-// ReadMajorityTime fails, so nothing expires during a history.
-func (controlClient) ReadMajorityTime(context.Context) (controlrpc.MajorityTime, error) {
-	return controlrpc.MajorityTime{}, context.DeadlineExceeded
+// ReadMajorityTime fails without a clockOffset, so nothing expires during such a history.
+func (c controlClient) ReadMajorityTime(context.Context) (controlrpc.MajorityTime, error) {
+	offset := c.group.clockOffset.Load()
+	if offset == nil {
+		return controlrpc.MajorityTime{}, context.DeadlineExceeded
+	}
+	now := time.Now().Add(*offset)
+	return controlrpc.MajorityTime{Earliest: now, Latest: now, Median: now}, nil
+}
+
+func (controlClient) ConfirmAdoption(context.Context, *control.Configuration) error { return nil }
+
+func (c controlClient) SetBucketObjectLock(_ context.Context, change control.SetBucketObjectLock) (*control.Configuration, error) {
+	next, err := c.GetConfiguration().Apply(change, time.Now())
+	if err == nil {
+		c.group.configuration.Store(next)
+	}
+	return next, err
 }

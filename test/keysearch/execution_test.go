@@ -30,6 +30,7 @@ type execution struct {
 	*deployment
 	checker
 	isTracing bool
+	observer  func(topology.Site) // Unless nil, it replaces the checker.
 
 	isolated       *control.Configuration // The one from which a forced failover starts.
 	lostSettings   control.Command        // Recovers what a forced failover has missed; otherwise nil.
@@ -63,6 +64,9 @@ func (d *deployment) startExecution(setup history, isTracing bool) *execution {
 // runHistory runs setup and ships it, runs steps, and drains. It checks both clusters after every step and message.
 func (d *deployment) runHistory(setup, steps history, isTracing bool) (result outcome) {
 	d.lastHistory.Store(candidate{setup: setup, steps: steps})
+	if slices.ContainsFunc(setup, func(s *step) bool { return s.lock != nil }) {
+		return d.runLockHistory(setup, steps, isTracing)
+	}
 	e, hasEffect := d.startExecution(setup, isTracing), true
 	for _, s := range steps {
 		hasEffect = e.runStep(s)
@@ -200,6 +204,10 @@ func (e *execution) observeCluster(site topology.Site) { e.observeChange(site, t
 
 // observeChange checks site. isMerge is false after a write that it has committed.
 func (e *execution) observeChange(site topology.Site, isMerge bool) {
+	if e.observer != nil {
+		e.observer(site)
+		return
+	}
 	versions := e.readVersions(site)
 	e.recordReplacedGrants(site, versions, isMerge)
 	e.logTrace("    %s holds %v", site, versions)
@@ -338,6 +346,13 @@ func (e *execution) drainBacklogs() {
 	e.reportViolation(propertyTermination, "a backlog remains after %v", drainTimeout)
 }
 
+// recordShippedEpochs follows drainBacklogs.
+func (e *execution) recordShippedEpochs() {
+	for _, site := range topology.Clusters {
+		e.control.applyCommand(control.RecordShipped{Cluster: site, Through: e.control.configuration.Load().Epoch - 1})
+	}
+}
+
 // collectTombstones reports whether there were any.
 func (e *execution) collectTombstones() bool {
 	hasTombstones := func() bool {
@@ -347,9 +362,7 @@ func (e *execution) collectTombstones() bool {
 		return false
 	}
 	e.logTrace("collect tombstones")
-	for _, site := range topology.Clusters {
-		e.control.applyCommand(control.RecordShipped{Cluster: site, Through: e.control.configuration.Load().Epoch - 1})
-	}
+	e.recordShippedEpochs()
 	for deadline := time.Now().Add(collectTimeout); hasTombstones(); e.advanceTime(roundTime) {
 		if time.Now().After(deadline) {
 			e.reportViolation(propertyTermination, "tombstones remain after %v", collectTimeout)

@@ -106,7 +106,8 @@ func (c candidate) canAppend(next *step, writes history, limits bounds) bool {
 	case next.action == actionSend && !canWrite:
 		return false
 	}
-	return c.steps.countSteps((*step).isLinkEvent) < *maxLinkEventCount
+	linkEventCount := c.steps.countSteps((*step).isLinkEvent)
+	return linkEventCount < *maxLinkEventCount || linkEventCount == 0 && slices.Contains(writes, next)
 }
 
 // runCandidates runs each candidate on one of GOMAXPROCS deployments, and passes its index and outcome to report.
@@ -199,17 +200,19 @@ func TestSearch(t *testing.T) {
 	}
 	for _, s := range searched {
 		t.Run(s.name, func(t *testing.T) {
-			runSearch := func(clusterVersion release.ClusterVersion) (needsLegacyRun bool) {
-				result := searchSpace(t, s, clusterVersion)
-				t.Logf("cluster version %d: %d histories, %d violations, %d minimal", clusterVersion, result.historyCount, result.violationCount, len(result.minimal))
-				for _, c := range result.minimal[:min(len(result.minimal), *printedCount)] {
-					t.Errorf("%q violates %s under cluster version %d: %s", c.candidate, c.property, clusterVersion, c.detail)
-				}
-				return result.needsLegacyRun
-			}
-			if runSearch(release.MaxClusterVersion) {
-				runSearch(release.VersionKeyUnits)
+			if runSearch(t, s, release.MaxClusterVersion) {
+				runSearch(t, s, release.VersionKeyUnits)
 			}
 		})
 	}
+}
+
+// runSearch reports the minimal counterexamples in s.
+func runSearch(t *testing.T, s space, clusterVersion release.ClusterVersion) (needsLegacyRun bool) {
+	result := searchSpace(t, s, clusterVersion)
+	t.Logf("cluster version %d: %d histories, %d violations, %d minimal", clusterVersion, result.historyCount, result.violationCount, len(result.minimal))
+	for _, c := range result.minimal[:min(len(result.minimal), *printedCount)] {
+		t.Errorf("%q violates %s under cluster version %d: %s", c.candidate, c.property, clusterVersion, c.detail)
+	}
+	return result.needsLegacyRun
 }

@@ -22,6 +22,7 @@ const (
 	actionSetTags
 	actionCopy // Onto itself, with new headers.
 	actionPurge
+	actionLockStep
 	actionSetVersioning
 
 	actionFailOver
@@ -70,6 +71,7 @@ type step struct {
 	position      int
 	isFromPrimary bool
 	status        control.VersioningStatus
+	lock          *lockStep
 }
 
 func (s *step) isWrite() bool { return s.action <= actionSetVersioning }
@@ -86,7 +88,7 @@ func (s *step) removesVersion() bool {
 	return s.action == actionDelete && (s.position > 0 || s.namesNull)
 }
 
-var allSteps = defineSteps()
+var allSteps = append(defineSteps(), defineLockSteps()...)
 
 func defineSteps() history {
 	steps := history{

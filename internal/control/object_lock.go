@@ -46,7 +46,9 @@ func (b *Bucket) AcceptsLocks() bool { return b.ObjectLock == ObjectLockEnabled 
 
 // CheckObjectLockPreconditions returns an error unless bucket may enable object lock in c.
 func (c *Configuration) CheckObjectLockPreconditions(bucket *Bucket) error {
-	switch {
+	switch err := c.ClusterVersion.CheckCommand(SetBucketObjectLock{}); {
+	case err != nil:
+		return newInvalidError("%v", err)
 	case bucket.Versioning != VersioningEnabled:
 		return fmt.Errorf("%w: object lock needs versioning to be enabled", ErrBucketState)
 	case c.Pending != nil || c.IsBucketUndrained(bucket.GetReference()): // A purge may have yet to arrive.

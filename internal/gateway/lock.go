@@ -93,14 +93,10 @@ func (write *pendingWrite) setDefaultRetention(rule control.RetentionRule) {
 	}
 }
 
-// FlushBucket returns once the standby has merged every write to bucket that was decided before configuration.
-// No such write can apply afterwards. Any failure is an ErrOutcomeUnknown.
-func (g *Gateway) FlushBucket(ctx context.Context, bucket Bucket, configuration *control.Configuration) error {
-	if err := g.FenceSettings(ctx, bucket, configuration); err != nil {
-		return err
-	}
+// AwaitBucketReplication returns ErrUnavailable unless the standby of configuration merges every write that bucket has had so far.
+func (g *Gateway) AwaitBucketReplication(ctx context.Context, bucket Bucket, configuration *control.Configuration) error {
 	if !g.AwaitReplication(ctx, bucket, CompletedWrite{IsWholeBucket: true, Cluster: configuration.GetPrimary(), Configuration: configuration}) {
-		return fmt.Errorf("%w: the other cluster has not confirmed the earlier writes to bucket %q", ErrOutcomeUnknown, bucket.Name)
+		return fmt.Errorf("%w: the other cluster has not confirmed the earlier writes to bucket %q", ErrUnavailable, bucket.Name)
 	}
 	return nil
 }

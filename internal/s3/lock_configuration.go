@@ -69,22 +69,30 @@ func (r *request) beginEnablingLock() (*control.Configuration, error) {
 	if err := configuration.CheckObjectLockPreconditions(r.bucket.Bucket); err != nil {
 		return nil, err
 	}
-	if err := r.server.control.ConfirmAdoption(r.server.ctx, configuration); err != nil {
-		return nil, fmt.Errorf("%w: enabling object lock needs every node of both clusters: %w", gateway.ErrUnavailable, err)
+	if err := r.awaitBothClusters(configuration); err != nil {
+		return nil, err
 	}
 	return r.server.control.SetBucketObjectLock(r.makeChangeContext(), control.SetBucketObjectLock{Bucket: r.bucket.GetReference(), State: control.ObjectLockEnabling})
 }
 
 // finishEnablingLock submits change once no forced failover can miss enabling, and no earlier purge can arrive.
 func (r *request) finishEnablingLock(enabling *control.Configuration, change control.SetBucketObjectLock) error {
-	if err := r.server.control.ConfirmAdoption(r.server.ctx, enabling); err != nil {
+	if err := r.server.gateway.FenceSettings(r.server.ctx, r.bucket, enabling); err != nil {
 		return err
 	}
-	if err := r.server.gateway.FlushBucket(r.server.ctx, r.bucket, enabling); err != nil {
+	if err := r.awaitBothClusters(enabling); err != nil {
 		return err
 	}
 	change.Epoch = enabling.Epoch
 	return r.submitLockChange(change)
+}
+
+// awaitBothClusters returns once every node has stored configuration, and the standby has the bucket's writes.
+func (r *request) awaitBothClusters(configuration *control.Configuration) error {
+	if err := r.server.control.ConfirmAdoption(r.server.ctx, configuration); err != nil {
+		return fmt.Errorf("%w: enabling object lock needs every node of both clusters: %w", gateway.ErrUnavailable, err)
+	}
+	return r.server.gateway.AwaitBucketReplication(r.server.ctx, r.bucket, configuration)
 }
 
 func (r *request) submitLockChange(change control.SetBucketObjectLock) error {

@@ -66,7 +66,7 @@ func TestUnsupportedRequestsNeverReachAnotherOperation(t *testing.T) {
 		line, header string
 		expected     s3error.Code
 	}{
-		{"PUT /photos/a?retention", "", s3error.NotImplemented},
+		{"PUT /photos/a?encryption", "", s3error.NotImplemented},
 		{"PUT /photos/a?unknown=1", "", s3error.NotImplemented},
 		{"PUT /photos/a?Tagging", "", s3error.NotImplemented},
 		{"PUT /photos/a?partNumber=1", "", s3error.NotImplemented},
@@ -77,7 +77,7 @@ func TestUnsupportedRequestsNeverReachAnotherOperation(t *testing.T) {
 		{"PUT /photos/%FF", "", s3error.InvalidURI},
 		{"PUT /photos/" + strings.Repeat("k", MaxKeyLength+1), "", s3error.KeyTooLong},
 		{"PUT /photos/a", "x-amz-server-side-encryption: AES256", s3error.NotImplemented},
-		{"PUT /photos/a", "x-amz-object-lock-mode: COMPLIANCE", s3error.NotImplemented},
+		{"PUT /photos/a", "x-amz-object-lock-event-hold: ON", s3error.NotImplemented},
 		{"PUT /photos/a", "x-amz-storage-class: GLACIER", s3error.NotImplemented},
 		{"PUT /photos/a", "x-amz-write-offset-bytes: 5", s3error.NotImplemented},
 		{"DELETE /photos?encryption", "", s3error.NotImplemented},

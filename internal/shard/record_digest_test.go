@@ -30,7 +30,11 @@ func TestDigestCoversEachDocumentedField(t *testing.T) {
 		},
 		"grantee":    func(_ *object.Key, r *object.Record) { r.ACL.Grants[0].Grantee = object.AuthenticatedUsers },
 		"permission": func(_ *object.Key, r *object.Record) { r.ACL.Grants[0].Permission++ },
-		"no grant":   func(_ *object.Key, r *object.Record) { r.ACL.Grants = nil },
+		"legal hold": func(_ *object.Key, r *object.Record) { r.Content.Lock = &object.Lock{LegalHold: object.LegalHoldOn} },
+		"retention": func(_ *object.Key, r *object.Record) {
+			r.Content.Lock = &object.Lock{Retention: object.Retention{Until: 1}}
+		},
+		"no grant": func(_ *object.Key, r *object.Record) { r.ACL.Grants = nil },
 	}
 	changesBySum := map[uint64]string{}
 	for name, applyChange := range changes {

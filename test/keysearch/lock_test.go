@@ -23,12 +23,13 @@ const lifecycleScanTime = 6 * time.Second
 
 // The writes of these spaces also name the events on the link, of which a history can have one.
 var lockSpaces = []space{
-	{"holds", []string{"enable enable-lock upload", "enable enable-lock upload-held"}, "hold#1 release#1 remove#1 try-purge pull collect", bounds{3, 1, 2}},
+	{"holds", []string{"enable enable-lock upload", "enable enable-lock upload-held"}, "hold#1 release#1 remove#1 try-purge pull collect", bounds{2, 1, 2}},
 	{"retention", []string{"enable enable-lock upload-governance"}, "compliance#1 bypass-clear#1 remove#1 bypass-remove#1 pull to-primary@1", bounds{2, 1, 2}},
 	{"shortening", []string{"enable enable-lock upload"}, "compliance#1 short-compliance#1 governance#1 pull", bounds{2, 1, 2}},
-	{"unshipped", []string{"enable enable-lock upload"}, "upload-deferred-held upload-chunked hold hold#2 remove#2 remove#1 pull to-primary@1", bounds{3, 2, 1}},
-	{"lifecycle", []string{"enable enable-lock upload upload", "enable enable-lock upload-short-compliance add-marker"}, "hold#1 compliance#1 expire collect", bounds{2, 2, 2}},
-	{"self-copies", []string{"enable enable-lock upload", "enable enable-lock upload-held"}, "self-copy self-copy-held hold#1 remove#1 remove#2 pull", bounds{2, 2, 2}},
+	{"unshipped", []string{"enable enable-lock upload"}, "upload-deferred-held hold#2 remove#2 pull", bounds{3, 2, 1}},
+	{"current", []string{"enable enable-lock upload"}, "upload-chunked hold remove#1 pull to-primary@1", bounds{2, 2, 1}},
+	{"lifecycle", []string{"enable enable-lock upload upload", "enable enable-lock upload-short-compliance add-marker"}, "hold#1 compliance#1 expire collect", bounds{2, 1, 2}},
+	{"self-copies", []string{"enable enable-lock upload", "enable enable-lock upload-held"}, "self-copy self-copy-held hold#1 remove#1 remove#2 pull", bounds{2, 1, 2}},
 	{"null-versions", []string{"upload enable enable-lock"}, "hold#1 remove#1 self-copy-held expire pull", bounds{2, 1, 2}},
 	{"enabling", []string{"enable upload"}, "try-purge enable-lock self-copy-held hold#1 collect", bounds{3, 2, 1}},
 }

@@ -139,7 +139,7 @@ func checkTagging(c client) {
 	c.send("PUT", "key?tagging", tagDocument).expectStatus(200)
 	c.send("PUT", "key?tagging", "<Tagging><TagSet>").expectError(400, "MalformedXML")
 	c.send("PUT", "key?tagging", "").expectError(400, "MalformedXML")
-	c.send("PUT", "key?retention", "<Retention/>").expectError(501, "NotImplemented")
+	c.send("PUT", "key?encryption", "<ObjectEncryption/>").expectError(501, "NotImplemented")
 	c.send("GET", "key?tagging", "").expectTexts("Value", "R&D")
 	c.send("DELETE", "key?tagging", "").expectStatus(204)
 	c.send("GET", "key?tagging", "").expectStatus(200).expectTexts("Tag")

@@ -121,20 +121,26 @@ func (o *operationCase) expectAccess(sender client, isAllowed bool, description 
 func checkPolicyActions(c client) {
 	other := c.withUser(issueKey(c.cluster, "create", "policy-actions"))
 	testedOperations := slices.Clone(operationsWithoutAllow)
-	for _, test := range prepareOperationCases(c, other) {
-		testedOperations = append(testedOperations, test.operation)
-		for action := range strings.FieldsSeq(test.actions) {
-			c.setPolicy(
-				formatStatement("Deny", "arn:aws:iam:::user/root", action, ". /*", ""),
-				strings.Replace(formatStatement("Allow", "*", action, ". /*", ""), `"Action"`, `"NotAction"`, 1),
-			)
-			test.expectAccess(c, false, "a Deny of "+action)
-			test.expectAccess(other, false, "every action but "+action)
-			test.expectAccess(c.withUser(user{}), false, "no signature and every action but "+action)
+	checkCases := func(c client, cases []operationCase) {
+		other := c.withUser(other.user)
+		for _, test := range cases {
+			testedOperations = append(testedOperations, test.operation)
+			for action := range strings.FieldsSeq(test.actions) {
+				c.setPolicy(
+					formatStatement("Deny", "arn:aws:iam:::user/root", action, ". /*", ""),
+					strings.Replace(formatStatement("Allow", "*", action, ". /*", ""), `"Action"`, `"NotAction"`, 1),
+				)
+				test.expectAccess(c, false, "a Deny of "+action)
+				test.expectAccess(other, false, "every action but "+action)
+				test.expectAccess(c.withUser(user{}), false, "no signature and every action but "+action)
+			}
+			c.setPolicy(formatStatement("Allow", "*", test.actions, ". /*", ""))
+			test.expectAccess(other, true, test.actions)
 		}
-		c.setPolicy(formatStatement("Allow", "*", test.actions, ". /*", ""))
-		test.expectAccess(other, true, test.actions)
 	}
+	locked := c.withLockedBucket()
+	checkCases(locked, prepareLockCases(locked))
+	checkCases(c, prepareOperationCases(c, other))
 	for _, name := range s3.ListOperationNames() {
 		if !slices.Contains(testedOperations, name) {
 			c.t.Errorf("operation %s has no case", name)

@@ -20,3 +20,18 @@ func TestPolicyNeedsVersion4OnlyIfAnOlderNodeWouldRefuseIt(t *testing.T) {
 		}
 	}
 }
+
+func TestPolicyWithObjectLockNeedsVersion4(t *testing.T) {
+	for statement, expected := range map[string]bool{
+		`"Action": "s3:PutObject*"`: false,
+		`"Action": "s3:*Retention"`: true,
+		`"Action": "s3:PutObject", "Condition": {"Null": {"s3:object-lock-mode": true}}`: true,
+		`"Action": "s3:PutObject", "Condition": {"Null": {"s3:x-amz-acl": true}}`:        false,
+		`"Action": "s3:GetObject", "Condition": {"Null": {"s3:VersionId": true}}`:        false,
+	} {
+		document := fmt.Sprintf(`{"Statement": {"Effect": "Deny", "Principal": "*", %s, "Resource": "arn:aws:s3:::photos/*"}}`, statement)
+		if actual := require.Value(Parse(document, "photos", nil)).NeedsVersion4Actions(); actual != expected {
+			t.Errorf("%s: NeedsVersion4Actions() = %t, expected %t", statement, actual, expected)
+		}
+	}
+}

@@ -45,7 +45,7 @@ var mergeClasses = map[reflect.Type]fieldClasses{
 	reflect.TypeFor[Settings]():    {merged: []string{"AutomaticFailover", "RepairDelay", "MinDrainRate", "MaxFailoverLag", "Retention", "ErasureDeadline", "DefaultConsistency", "StaleCacheLifetime"}},
 	reflect.TypeFor[EpochRecord](): {combined: []string{"WrittenOffShards"}, kept: []string{"Epoch", "Reason", "State", "ActivatedAt", "DrainedAt", "AbandonedAt", "LatestDate"}},
 	reflect.TypeFor[Bucket](): {
-		merged: []string{"Grants", "CORS", "Versioning", "VersioningRevision", "Policy", "PublicAccessBlock", "Ownership", "Lifecycle", "LifecycleRevision", "IsStrict", "FeedID", "Notifications", "Durability", "Tags", "HasVaryingTransitionSize", "Revisions"},
+		merged: []string{"Grants", "CORS", "Versioning", "VersioningRevision", "Policy", "PublicAccessBlock", "Ownership", "Lifecycle", "LifecycleRevision", "IsStrict", "FeedID", "Notifications", "Durability", "ObjectLock", "DefaultRetention", "Tags", "HasVaryingTransitionSize", "Revisions"},
 		kept:   []string{"ID", "Name", "PredecessorDate", "CreationEpoch", "Owner", "CreatedAt"},
 		reset:  []string{"Deleting", "DeletionRevision"},
 	},
@@ -86,6 +86,8 @@ func (s *testState) changeEveryMergedField() {
 		SetBucketGrants{Bucket: photos, Grants: []object.Grant{{Grantee: "ann"}}}, SetBucketCORS{Bucket: photos, Rules: []CORSRule{{ID: "rule"}}},
 		SetBucketVersioning{Bucket: photos, Status: VersioningEnabled}, SetBucketPolicy{Bucket: photos, Policy: public},
 		SetPublicAccessBlock{Bucket: photos, Block: PublicAccessBlock{IsConfigured: true}}, SetObjectOwnership{Bucket: photos, Ownership: ObjectWriter},
+		SetBucketObjectLock{Bucket: photos, State: ObjectLockEnabling},
+		SetBucketObjectLock{Bucket: photos, State: ObjectLockEnabled, Epoch: s.Epoch, DefaultRetention: RetentionRule{Mode: object.RetentionGovernance, Days: 1}},
 		SetBucketTags{Bucket: photos, Tags: []object.Pair{{Name: "team"}}},
 		SetBucketLifecycle{Bucket: photos, Rules: lifecycle.Rules{{IsEnabled: true, Days: 1}}, HasVaryingTransitionSize: true})
 	s.failOver(b)

@@ -3,6 +3,7 @@ package keysearch
 import (
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -34,8 +35,22 @@ var lockSpaces = []space{
 	{"enabling", []string{"enable upload"}, "try-purge enable-lock self-copy-held hold#1 collect", bounds{3, 2, 1}},
 }
 
+// sampledLockSpaces are too wide, or too slow, for anything but a sample. The versions of "long-histories" exceed one unit.
+var sampledLockSpaces = []space{
+	{
+		"mixed", []string{"enable enable-lock upload", "upload enable enable-lock upload-governance"},
+		"upload upload-deferred-held upload-short-compliance self-copy self-copy-held add-marker try-purge expire remove#1 remove#2 remove#3 bypass-remove#2 " +
+			"hold#1 hold#2 hold#3 release#1 release#2 release#3 governance#1 short-compliance#1 compliance#2 bypass-clear#1 bypass-clear#2 pull", bounds{},
+	},
+	{"long-histories", []string{"enable enable-lock " + strings.Repeat("upload ", 70)}, "upload-deferred-held hold#1 release#1 remove#1 remove#2 pull", bounds{}},
+}
+
 func TestLockSearch(t *testing.T) {
-	for _, s := range lockSpaces {
+	searched := lockSpaces
+	if *sampleSize > 0 {
+		searched = slices.Concat(searched, sampledLockSpaces)
+	}
+	for _, s := range searched {
 		t.Run(s.name, func(t *testing.T) { runSearch(t, s, release.MaxClusterVersion) })
 	}
 }
@@ -263,10 +278,9 @@ func (e *lockExecution) expireVersions() {
 // readLocks returns the lock of each version with content that site holds, without its versions.
 func (e *lockExecution) readLocks(site topology.Site) map[object.VersionID]*object.Lock {
 	locks := map[object.VersionID]*object.Lock{}
-	for _, shown := range e.readVersions(site) {
-		if !shown.isMarker {
-			record := require.Value(e.clusters[site].shard.GetRecord(e.getKey().MakeVersionKey(shown.id)))
-			locks[shown.id] = &object.Lock{Retention: record.Content.GetLock().Retention, LegalHold: record.Content.GetLock().LegalHold}
+	for _, v := range e.versions {
+		if record := require.Value(e.clusters[site].shard.GetRecord(e.getKey().MakeVersionKey(v.id))); record != nil && record.HasContent() {
+			locks[v.id] = &object.Lock{Retention: record.Content.GetLock().Retention, LegalHold: record.Content.GetLock().LegalHold}
 		}
 	}
 	return locks

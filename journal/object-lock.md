@@ -35,9 +35,11 @@ The alternatives were rejected by reasoning, and not built.
 
 | Run | Histories | Violations |
 |---|---|---|
-| Every history within the default bounds | DEFAULTCOUNT | 0 |
-| `-search.writes 5 -search.epoch-writes 3 -search.failovers 2 -search.events 3 -search.sample 700` | SAMPLECOUNT | 0 |
+| Every history within the default bounds | 4,326 | 0 |
+| `-search.writes 5 -search.epoch-writes 3 -search.failovers 2 -search.events 3 -search.sample 700` | 53,963 | 0 |
+| A key with 70 versions, which exceed one unit: 4 writes, 2 failovers, 2 events, sample 60 | 429 | 0 |
 
 It catches each of the seven planted defects in `test/defects/lock_test.go`. It does not cover write-offs, restores, or a forced failover from old disks.
 
-A record without a lock is encoded as before. Each write's log entry grows by one byte. BENCHTEXT
+A record without a lock is encoded as before. Each write's log entry grows by one byte. `BenchmarkApply/merge`, on a busy machine, took 4.1 to 5.0 µs of processor time per change with object lock
+in the code and 4.3 to 6.4 without (six alternating runs each). Three earlier runs each gave 4.4 to 4.5 against 3.8 to 4.2. The difference is within the noise, and allocations are unchanged.

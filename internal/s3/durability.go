@@ -29,13 +29,14 @@ func (o *operation) changesObjects() bool {
 // runWrite calls the handler of a write, and then waits for the other cluster if the request, its operation or its bucket asks for that.
 func (r *request) runWrite() error {
 	durability := control.Durability(cmp.Or(r.Headers.Get(durabilityHeader), r.Query.Get(durabilityHeader)))
-	if durability != "" {
+	switch {
+	case durability != "":
 		if err := durability.Validate(); err != nil {
 			return err
 		}
-	} else if r.operation.editsLock() {
+	case r.operation.editsLock():
 		durability = control.DurabilityBothClusters
-	} else if r.bucket.Bucket != nil {
+	case r.bucket.Bucket != nil:
 		durability = r.bucket.Durability
 	}
 	if durability != control.DurabilityBothClusters || !r.operation.changesObjects() {

@@ -57,7 +57,9 @@ func makeKeyFilter(keys iter.Seq[object.Key]) func(object.Key) bool {
 	for key := range keys {
 		included[findUnit(key)] = true
 	}
-	return func(key object.Key) bool { return included[findUnit(key)] || included[object.Key{Bucket: key.GetBucketID()}] }
+	return func(key object.Key) bool {
+		return included[findUnit(key)] || included[object.Key{Bucket: key.GetBucketID()}]
+	}
 }
 
 // observeUpload returns the observation of a listing of an upload's parts. A completed upload ends on the peer only with the arrival of its object.

@@ -10,4 +10,4 @@ A purge and a later private upload drained, and a self-copy with a grant then le
 
 **Cause.** The checker allowed a self-copy to lose a grant only if an earlier write of the key had given it. It recorded a purge as an ordinary delete.
 
-**Fix.** The history marks purges. The checker allows the loss after a purge and an upload that both belong to earlier epochs, within the same window as before.
+**Fix.** The history marks purges. The checker allows the loss if a purge and a later upload both belong to earlier epochs, the purge may have drained within the window, and the copy names no ETag. A first version lacked the order, the purge's own window and the ETag, so it could have hidden a lost grant.

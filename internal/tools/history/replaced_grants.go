@@ -2,6 +2,7 @@ package history
 
 import (
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/object"
@@ -14,13 +15,13 @@ const replacedGrantsWindow = 4 * time.Minute
 // mayRestateReplacedGrants reports whether write is a self-copy whose grants a write of an earlier epoch may
 // have just replaced as it drained. Such a copy leaves a private ACL alone. Above other grants it writes the
 // intersection, which is PrivateACL, because no two ACLs of a history have a grant in common.
-// A purge of an earlier epoch leaves no record, so above an upload of such an epoch any grant may be a replaced one.
 func (c *keyChecker) mayRestateReplacedGrants(write *Operation) bool {
 	acl := write.Values[ACLIndex]
 	if !write.Kind.IsSelfCopy() || acl == PrivateACL {
 		return false
 	}
-	var wasGranted, wasReplaced, wasPurged, wasUploaded bool
+	var wasGranted, wasReplaced bool
+	var purges, uploads []*Operation
 	for _, operations := range [...][]*Operation{c.answered, c.unknown} {
 		for _, other := range operations {
 			isLongDrained := other.IsPrimary && other.IsDrained && other.Epoch == write.Epoch && other.End+replacedGrantsWindow < write.Start
@@ -34,11 +35,31 @@ func (c *keyChecker) mayRestateReplacedGrants(write *Operation) bool {
 			mayBeEarlierEpoch := other.Outcome == Unknown || write.Outcome == Unknown || other.GetLatestVersion().GetEpoch() < write.Epoch
 			wasGranted = wasGranted || other.Values[ACLIndex] == acl
 			wasReplaced = wasReplaced || (other.Values[ACLIndex] != acl && mayBeEarlierEpoch)
-			wasPurged = wasPurged || (other.IsPurge && mayBeEarlierEpoch)
-			wasUploaded = wasUploaded || (other.Kind != Delete && other.Kind.GetWrittenRegisters().Has(1<<ContentIndex) && mayBeEarlierEpoch)
+			if mayBeEarlierEpoch && other.IsPurge {
+				purges = append(purges, other)
+			} else if mayBeEarlierEpoch && other.Kind.IsUpload() {
+				uploads = append(uploads, other)
+			}
 		}
 	}
-	return (wasGranted || wasPurged && wasUploaded) && wasReplaced && write.Epoch != 1
+	return wasReplaced && write.Epoch != 1 && (wasGranted || c.mayRestatePurgedGrants(write, purges, uploads))
+}
+
+// mayRestatePurgedGrants reports whether one of purges may have just drained, and precede one of uploads. A purge leaves
+// no record, so any grant of the self-copy write then counts as replaced, unless write names the ETag of its source.
+func (c *keyChecker) mayRestatePurgedGrants(write *Operation, purges, uploads []*Operation) bool {
+	return !write.Kind.IsBound() && slices.ContainsFunc(purges, func(purge *Operation) bool {
+		if purge.Outcome == Unknown {
+			return len(uploads) > 0
+		}
+		showsLongDrained := func(other *Operation) bool {
+			return other.IsPrimary && other.IsDrained && other.Epoch > purge.Epoch && other.End+replacedGrantsWindow < write.Start
+		}
+		mayFollowPurge := func(upload *Operation) bool {
+			return upload.Outcome == Unknown || upload.GetLatestVersion() > purge.GetLatestVersion()
+		}
+		return slices.ContainsFunc(uploads, mayFollowPurge) && !slices.ContainsFunc(c.answered, showsLongDrained)
+	})
 }
 
 // mayKeepACL reports whether the self-copy write may leave the ACL register alone while that has the value acl.

@@ -24,22 +24,39 @@ func TestSelfCopyLosesOnlyGrantsThatADrainMayHaveJustReplaced(t *testing.T) {
 	laterGrant, repetition := makeWrite(PutACL, 2, 2, 1), makeWrite(ReplaceHeaders, PublicACL, 2, 6)
 	repetition.SetEditedVersions(readACL(PrivateACL).Versions)
 	drainedRead := makePrimaryRead(2, true, public, revocation)
+	purge, latePrivate := makeWrite(Delete, 0, 1, 2), makeWrite(Put, 4, 1, 3)
+	latePrivate.Values[TagsIndex], latePrivate.Values[ACLIndex] = 0, PrivateACL
+	plainDelete := purge
+	purge.IsPurge = true
+	currentPrivate := latePrivate
+	currentPrivate.Epoch, currentPrivate.Cluster = 2, selfCopy.Cluster
+	currentPrivate.SetWriteVersion(makeVersion(2, 1))
+	boundCopy := makeWrite(BoundReplaceHeaders, PublicACL, 2, 5)
+	boundCopy.SetEditedVersions(latePrivate.Versions)
+	laterCopy := makeWrite(ReplaceHeaders, PublicACL, 3, 1)
+	laterCopy.SetEditedVersions(latePrivate.Versions)
 	for name, test := range map[string]struct {
 		operations []Operation
 		interval   time.Duration
 		isValid    bool
 	}{
-		"drained revocation":                {[]Operation{public, revocation, drainedRead, keepACL(revocation)}, time.Second, true},
-		"intersection":                      {[]Operation{public, otherGrant, selfCopy, readACL(PrivateACL), repetition}, time.Second, true},
-		"unknown intersection":              {[]Operation{public, otherGrant, withOutcome(Unknown, selfCopy), readACL(PrivateACL)}, time.Second, true},
-		"unrevoked grant":                   {[]Operation{public, otherGrant, selfCopy, readACL(2)}, time.Second, false},
-		"two results":                       {[]Operation{public, otherGrant, selfCopy, readACL(PublicACL), readACL(PrivateACL)}, time.Second, false},
-		"intersection without a drain":      {[]Operation{public, laterGrant, selfCopy, readACL(PrivateACL)}, time.Second, false},
-		"intersection without a revocation": {[]Operation{public, otherGrant, laterRevocation, selfCopy, readACL(PrivateACL)}, time.Second, false},
-		"after the window":                  {[]Operation{public, revocation, drainedRead, keepACL(revocation)}, 2 * replacedGrantsWindow, false},
-		"revocation of this epoch":          {[]Operation{public, laterRevocation, keepACL(laterRevocation)}, time.Second, false},
-		"never granted":                     {[]Operation{private, keepACL(private)}, time.Second, false},
-		"other grant left in force":         {[]Operation{public, otherGrant, keepACL(otherGrant)}, time.Second, false},
+		"drained revocation":                 {[]Operation{public, revocation, drainedRead, keepACL(revocation)}, time.Second, true},
+		"intersection":                       {[]Operation{public, otherGrant, selfCopy, readACL(PrivateACL), repetition}, time.Second, true},
+		"unknown intersection":               {[]Operation{public, otherGrant, withOutcome(Unknown, selfCopy), readACL(PrivateACL)}, time.Second, true},
+		"unrevoked grant":                    {[]Operation{public, otherGrant, selfCopy, readACL(2)}, time.Second, false},
+		"two results":                        {[]Operation{public, otherGrant, selfCopy, readACL(PublicACL), readACL(PrivateACL)}, time.Second, false},
+		"intersection without a drain":       {[]Operation{public, laterGrant, selfCopy, readACL(PrivateACL)}, time.Second, false},
+		"intersection without a revocation":  {[]Operation{public, otherGrant, laterRevocation, selfCopy, readACL(PrivateACL)}, time.Second, false},
+		"after the window":                   {[]Operation{public, revocation, drainedRead, keepACL(revocation)}, 2 * replacedGrantsWindow, false},
+		"revocation of this epoch":           {[]Operation{public, laterRevocation, keepACL(laterRevocation)}, time.Second, false},
+		"never granted":                      {[]Operation{private, keepACL(private)}, time.Second, false},
+		"other grant left in force":          {[]Operation{public, otherGrant, keepACL(otherGrant)}, time.Second, false},
+		"upload after a purge":               {[]Operation{purge, latePrivate, keepACL(latePrivate)}, time.Second, true},
+		"upload after a delete":              {[]Operation{plainDelete, latePrivate, keepACL(latePrivate)}, time.Second, false},
+		"upload of this epoch after a purge": {[]Operation{private, purge, currentPrivate, keepACL(currentPrivate)}, time.Second, false},
+		"ETag after a purge":                 {[]Operation{purge, latePrivate, boundCopy}, time.Second, false},
+		"purge that a later epoch follows":   {[]Operation{purge, latePrivate, makePrimaryRead(2, true, latePrivate), laterCopy}, time.Second, true},
+		"purge that drained long ago":        {[]Operation{purge, latePrivate, makePrimaryRead(2, true, latePrivate), laterCopy}, 2 * replacedGrantsWindow, false},
 	} {
 		recorded := New()
 		for index, operation := range test.operations {

@@ -156,6 +156,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [record-16](bug-record-16.md) | PROMISE | open | `TestForwardedReadOutlastsSlowShipping` (test/simulation) |
 | [record6-01-late](bug-record6-01-late.md) | PROMISE | open | `TestBucketChangeIsAcknowledgedWithinItsEpoch` (test/simulation) |
 | [sdk-01-large-upload](bug-sdk-01-large-upload.md) | PROMISE | open | `TestRefusedLargeUploadIsRepeated` (internal/deploy) |
+| [search-null-grant](bug-search-null-grant.md) | PROMISE | not a bug | `TestReplay` (test/keysearch), with the history below |
 | [ci-purged-grants](bug-ci-purged-grants.md) | PROMISE | fixed | `TestPurgesAndUploadsAcrossEpochs` (test/simulation) |
 | [undo8-01](bug-undo8-01.md) | WRONG | fixed | `TestUndoAfterShardRestoreIgnoresContentRemovedBeforeTheFailover` (test/simulation) |
 | [undo8-02](bug-undo8-02.md) | PROMISE | fixed | `TestRestoreKeepsHeldCopyWhosePackIsUnreachable` (test/simulation) |

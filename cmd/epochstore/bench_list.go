@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/epochstore/epochstore/internal/tools/bench"
+	"github.com/epochstore/epochstore/internal/tools/devcluster"
 )
 
 func newBenchListCommand() *cobra.Command {
@@ -22,7 +23,7 @@ func newBenchListCommand() *cobra.Command {
 	flags.StringSliceVar(&options.Shapes, "shapes", []string{string(bench.ShapeAlbum)}, fmt.Sprintf("listings to measure in turn, of %v", bench.ListingShapes))
 	flags.IntSliceVar(&options.Rates, "list-rates", []int{bench.ScaleByCores(8000)}, "listings per second, to measure in turn for each shape")
 	flags.DurationVar(&options.Duration, "duration", 10*time.Second, "duration of each measurement")
-	setBenchRunner(command, func(deployment *bench.Deployment) (benchResult, error) {
+	setBenchRunner(command, devcluster.Options{}, func(deployment *bench.Deployment) (benchResult, error) {
 		return bench.RunListing(command.Context(), deployment, options, command.ErrOrStderr())
 	})
 	return command

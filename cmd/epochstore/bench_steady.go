@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/epochstore/epochstore/internal/tools/bench"
+	"github.com/epochstore/epochstore/internal/tools/devcluster"
 )
 
 func newBenchSteadyCommand() *cobra.Command {
@@ -18,7 +19,7 @@ func newBenchSteadyCommand() *cobra.Command {
 	addLoadFlags(command, &options.Load)
 	command.Flags().DurationVar(&options.Duration, "duration", 20*time.Second, "duration of the measurement, and of a second one after --event")
 	command.Flags().StringVar((*string)(&options.Event), "event", "", fmt.Sprintf("what happens under the load: one of %v", bench.Events))
-	setBenchRunner(command, func(deployment *bench.Deployment) (benchResult, error) {
+	setBenchRunner(command, devcluster.Options{}, func(deployment *bench.Deployment) (benchResult, error) {
 		return bench.RunSteady(command.Context(), deployment, options, command.ErrOrStderr())
 	})
 	return command

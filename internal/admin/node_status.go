@@ -59,6 +59,7 @@ type NodeUsage struct {
 	RefusedWrites     string `json:"refused_writes,omitempty"` // Those that IsDiskFull affects.
 	IsSpaceLow        bool   `json:"is_space_low,omitempty"`   // The log's disk or the cluster's pack disks are nearly full, or full.
 	LogAvailableBytes uint64 `json:"log_available_bytes"`
+	LogBytes          uint64 `json:"log_bytes"`
 	LogWrittenBytes   uint64 `json:"log_written_bytes"`
 	CorruptBodies     uint64 `json:"corrupt_bodies"`
 	LostBodies        int    `json:"lost_bodies"` // Corrupt in this node's log, with no copy found so far.
@@ -68,6 +69,7 @@ type NodeUsage struct {
 	Erasure  erasure.Status `json:"erasure"`
 
 	CPUSeconds          float64              `json:"cpu_seconds"`
+	MemoryBytes         uint64               `json:"memory_bytes"` // Resident. It is zero on systems other than Linux.
 	PeakMemoryBytes     uint64               `json:"peak_memory_bytes"`
 	CertificateExpiries map[string]time.Time `json:"certificate_expiries,omitempty"`
 	// Disks lists the pack disks. For an unreachable node it has their IDs and directories.
@@ -76,7 +78,7 @@ type NodeUsage struct {
 
 // GetUsage describes this node's replicas and resources.
 func (s *Server) GetUsage() NodeUsage {
-	space, store := s.options.Log.GetSpace(), s.options.Store.GetStatistics()
+	space, log, store := s.options.Log.GetSpace(), s.options.Log.GetStatistics(), s.options.Store.GetStatistics()
 	usage := NodeUsage{
 		Release:             release.GetName(),
 		History:             summarizeHistory(s.options.Control.GetConfiguration()),
@@ -88,7 +90,8 @@ func (s *Server) GetUsage() NodeUsage {
 		IsDiskFull:          space.GetShortage() != segmentlog.ShortageNone,
 		RefusedWrites:       describeShortage(space.GetShortage()),
 		LogAvailableBytes:   space.AvailableBytes,
-		LogWrittenBytes:     s.options.Log.GetStatistics().WrittenBytes,
+		LogBytes:            log.SizeBytes,
+		LogWrittenBytes:     log.WrittenBytes,
 		CorruptBodies:       store.CorruptBodyCount,
 		LostBodies:          store.LostBodyCount,
 		LogScrub:            store.Scrub,
@@ -103,7 +106,7 @@ func (s *Server) GetUsage() NodeUsage {
 		usage.IsRefusingReads = s.options.Control.IsRefusingReads()
 		usage.RetryingObjects = s.options.Replication.GetStatistics().RetryingObjects
 	}
-	usage.CPUSeconds, usage.PeakMemoryBytes = getProcessUsage()
+	usage.CPUSeconds, usage.MemoryBytes, usage.PeakMemoryBytes = getProcessUsage()
 	for _, group := range s.options.Host.ListGroups() {
 		status := group.GetStatus()
 		if status.Recovering || status.IsStale {

@@ -6,13 +6,13 @@ import (
 	"github.com/prometheus/procfs"
 )
 
-// getPeakMemoryBytes reads VmHWM, because Linux carries ru_maxrss over from the
+// getMemoryBytes reads VmHWM as the peak, because Linux carries ru_maxrss over from the
 // parent across exec. It returns 0 if /proc is not mounted.
-func getPeakMemoryBytes(*syscall.Rusage) uint64 {
+func getMemoryBytes(*syscall.Rusage) (current, peak uint64) {
 	process, err := procfs.Self()
 	if err != nil {
-		return 0
+		return 0, 0
 	}
 	status, _ := process.NewStatus()
-	return status.VmHWM
+	return status.VmRSS, status.VmHWM
 }

@@ -4,5 +4,5 @@ package admin
 
 import "syscall"
 
-// getPeakMemoryBytes returns ru_maxrss, which macOS counts in bytes.
-func getPeakMemoryBytes(usage *syscall.Rusage) uint64 { return uint64(usage.Maxrss) }
+// getMemoryBytes returns only the peak: ru_maxrss, which macOS counts in bytes.
+func getMemoryBytes(usage *syscall.Rusage) (current, peak uint64) { return 0, uint64(usage.Maxrss) }

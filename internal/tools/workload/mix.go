@@ -44,6 +44,7 @@ func (p Partition) GetShare(total int) int { return (total + p.Count - 1 - p.Ind
 type MixOptions struct {
 	Partition   Partition
 	HotKeyCount int    // Over all partitions. The hot keys have the lowest numbers, by rank.
+	NewKeyCount int    // Over all partitions. Further uploads of new keys overwrite these at random. Zero is no bound.
 	FirstNewKey uint32 // In the partition's numbering.
 	Seed        uint64
 }
@@ -99,7 +100,9 @@ func (m *Mix) Draw(selection Selection) (request Request, isOwned bool) {
 		return request, isOwned
 	case percent < newUploadLimit:
 		request.Kind, request.Key = history.Put, m.nextKey
-		if isOwned = m.drawOwnership(); isOwned {
+		if isOwned = m.drawOwnership(); isOwned && m.hasReachedNewKeyCount() {
+			request.Key = m.drawEarlierNewKey()
+		} else if isOwned {
 			m.nextKey++
 		}
 		return request, isOwned
@@ -109,8 +112,7 @@ func (m *Mix) Draw(selection Selection) (request Request, isOwned bool) {
 		request.Kind = history.Delete
 	case percent < coldDeleteLimit:
 		// After a failover, this deletes uploads of which the new primary has no record yet.
-		request.Kind = history.Delete
-		request.Key = m.options.FirstNewKey + m.random.Uint32N(max(1, m.nextKey-m.options.FirstNewKey))
+		request.Kind, request.Key = history.Delete, m.drawEarlierNewKey()
 		return request, m.drawOwnership()
 	case percent < tagEditLimit:
 		request.Kind = history.PutTags
@@ -124,6 +126,14 @@ func (m *Mix) Draw(selection Selection) (request Request, isOwned bool) {
 		m.isDeleted[request.Key].Store(request.Kind.IsDelete())
 	}
 	return request, isOwned
+}
+
+func (m *Mix) hasReachedNewKeyCount() bool {
+	return m.options.NewKeyCount > 0 && int(m.nextKey-m.options.FirstNewKey) >= m.options.Partition.GetShare(m.options.NewKeyCount)
+}
+
+func (m *Mix) drawEarlierNewKey() uint32 {
+	return m.options.FirstNewKey + m.random.Uint32N(max(1, m.nextKey-m.options.FirstNewKey))
 }
 
 func (m *Mix) drawOwnership() bool { return m.random.IntN(m.options.Partition.Count) == 0 }

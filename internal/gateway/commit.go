@@ -59,6 +59,12 @@ func (g *Gateway) commitWrite(ctx context.Context, bucket Bucket, write *pending
 	}
 	defer g.admission.endRequest()
 	id := topology.FindShard(write.Key, g.shardCount)
+	if target := &g.packTargets[id]; g.shouldAppendBody(bucket, target, write, body) {
+		if packed, release, err := g.appendBody(ctx, target, shard.MakeObjectBodyKey(write.Key), body.inline); err == nil { // After a failure, the log remains.
+			defer release()
+			body.packed = packed
+		}
+	}
 	if body == nil || len(body.inline) <= object.MaxSmallBodySize {
 		return g.sendUntilFinal(ctx, bucket, id, write, body)
 	}

@@ -25,6 +25,7 @@ const hotShardDivisor = 4
 type packTarget struct {
 	*packwriter.Writer
 	address     shardrpc.Address
+	appender    appender
 	congestedAt atomic.Pointer[time.Time]
 }
 

@@ -443,8 +443,8 @@ func (z *Key) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Layout) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	// array header, size 3
 	o = append(o, 0x93)
 	o = msgp.AppendUint32(o, uint32(z.ID.Shard))
@@ -463,6 +463,10 @@ func (z *Layout) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendBool(o, z.Fragments[za0001].IsDamaged)
 	}
 	o = msgp.AppendUint32(o, z.Encoding)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.StripeCellSizes)))
+	for za0002 := range z.StripeCellSizes {
+		o = msgp.AppendUint32(o, z.StripeCellSizes[za0002])
+	}
 	return
 }
 
@@ -624,6 +628,31 @@ func (z *Layout) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StripeCellSizes")
+			return
+		}
+		if zb0007 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.StripeCellSizes) >= int(zb0007) {
+			z.StripeCellSizes = (z.StripeCellSizes)[:zb0007]
+		} else {
+			z.StripeCellSizes = make([]uint32, zb0007)
+		}
+		for za0002 := range z.StripeCellSizes {
+			z.StripeCellSizes[za0002], bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "StripeCellSizes", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -638,7 +667,77 @@ func (z *Layout) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Layout) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint8Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Fragments) * (28 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize)) + msgp.Uint32Size
+	s = 1 + 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint8Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Fragments) * (28 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize)) + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.StripeCellSizes) * (msgp.Uint32Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Span) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Index"
+	o = append(o, 0x83, 0xa5, 0x49, 0x6e, 0x64, 0x65, 0x78)
+	o = msgp.AppendInt(o, z.Index)
+	// string "FragmentOffset"
+	o = append(o, 0xae, 0x46, 0x72, 0x61, 0x67, 0x6d, 0x65, 0x6e, 0x74, 0x4f, 0x66, 0x66, 0x73, 0x65, 0x74)
+	o = msgp.AppendInt64(o, z.FragmentOffset)
+	// string "Size"
+	o = append(o, 0xa4, 0x53, 0x69, 0x7a, 0x65)
+	o = msgp.AppendInt64(o, z.Size)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Span) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Index":
+			z.Index, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Index")
+				return
+			}
+		case "FragmentOffset":
+			z.FragmentOffset, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FragmentOffset")
+				return
+			}
+		case "Size":
+			z.Size, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Size")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Span) Msgsize() (s int) {
+	s = 1 + 6 + msgp.IntSize + 15 + msgp.Int64Size + 5 + msgp.Int64Size
 	return
 }
 

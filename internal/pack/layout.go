@@ -22,6 +22,8 @@ type Layout struct {
 	// Encoding is drawn at random whenever the pack is encoded, so that a late
 	// fragment of an abandoned attempt cannot replace one of this layout.
 	Encoding uint32
+	// StripeCellSizes is set for an appendable pack. Each stripe has the next DataCount cells of the pack, and CellSize is the sum.
+	StripeCellSizes []uint32
 }
 
 // Fragment is the location of one fragment. The zero Fragment is missing.

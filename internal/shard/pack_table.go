@@ -73,6 +73,11 @@ type CommitPack struct {
 func (c *CommitPack) apply(tx *transaction) (any, error) {
 	number := c.Layout.ID.Number
 	if usage, err := tx.openPackUsage(number); err != nil || usage != nil {
+		if err == nil && usage.IsOpen && c.Layout.IsAppendable() && (c.Manifest.Offset > usage.Manifest.Offset || !c.Manifest.IsEmpty()) {
+			tx.setValue(makePackKey(prefixPackLayout, number), &c.Layout)
+			tx.packs.totals.BodyBytes += int64(c.Manifest.Offset) - usage.GetBodyBytes()
+			usage.Manifest, usage.ListedCount = c.Manifest, c.BodyCount
+		}
 		return PackResult{}, err
 	}
 	if isReserved, err := tx.isReserved(number); err != nil || !isReserved {
@@ -91,7 +96,7 @@ func (tx *transaction) usePack(commit *CommitPack, attach func() error) error {
 	if _, err := commit.apply(tx); err != nil {
 		return err
 	}
-	if err := attach(); err != nil {
+	if err := attach(); err != nil || commit.Layout.IsAppendable() {
 		return err
 	}
 	return tx.releasePack(commit.Layout.ID.Number)

@@ -29,6 +29,9 @@ func collectDisks(out output, disks []disk.Status) {
 func collectPackStore(out output, statistics packstore.Statistics) {
 	out.addCounter("pack_writes_total", "Packs that the node encoded and wrote.", statistics.WrittenPacks)
 	out.addCounter("pack_written_bytes_total", "Bytes of those packs, without parity.", statistics.WrittenBytes)
+	out.addCounter("pack_stripes_total", "Stripes appended.", statistics.Stripes)
+	out.addCounter("pack_striped_reads_total", "Reads of appendable packs.", statistics.StripedReads)
+	out.addCounter("pack_striped_spans_total", "Fragment ranges that those cover.", statistics.StripedSpans)
 	out.addCounter("pack_shared_bytes_total", "Bytes of their fragments that followers built from their own logs.", statistics.SharedBytes)
 	out.addCounter("pack_incomplete_writes_total", "Packs written without the fragment of a slow or unreachable node.", statistics.IncompleteWrites)
 	out.addCounter("pack_read_bytes_total", "Bytes that the node requested from packs.", statistics.ReadBytes)

@@ -16,7 +16,7 @@ import (
 //msgp:replace topology.NodeID with:uint32
 //msgp:replace topology.ShardID with:uint32
 //msgp:replace scheduler.Class with:uint8
-//msgp:vartuple writeRequest repairRequest candidate pieceHeader buildRequest streamProgress readRequest deleteRequest nodeReport diskReport Targets target
+//msgp:vartuple writeRequest repairRequest candidate pieceHeader cellRequest buildRequest streamProgress readRequest deleteRequest nodeReport diskReport Targets target
 
 const (
 	// methodWrite opens a stream. Its reply is a diskReport, sent when the fragment is durable.
@@ -33,6 +33,16 @@ const (
 
 // methodBuildPieces carries a buildRequest and the description of its range. Its reply is empty unless the node has added those pieces to the stream.
 const methodBuildPieces transport.Method = 720
+
+// methodWriteCell carries a cellRequest and a cell. Its reply is a diskReport, sent when the cell is durable.
+const methodWriteCell transport.Method = 721
+
+type cellRequest struct {
+	Disk     topology.DiskID // Zero creates the empty fragment on any disk.
+	Fragment pack.FragmentID
+	Offset   int64
+	IsLast   bool
+}
 
 // serviceTimeSize is the size of the little-endian nanoseconds that a read has spent at its disk.
 const serviceTimeSize = 8

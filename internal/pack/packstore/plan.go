@@ -176,7 +176,7 @@ func (v *View) planSalvage(layout *pack.Layout, indexes []int) (Plan, bool) {
 // PlanEncoding plans to encode the pack anew if the cluster now permits a cheaper code.
 func (v *View) PlanEncoding(layout *pack.Layout) (Plan, bool) {
 	best, found := chooseCode(v.listCandidates((*nodeView).isPreferred), v.getMaxDataCount(layout.Size))
-	return Plan{}, found && best.isCheaperThan(getCode(layout))
+	return Plan{}, found && !layout.IsAppendable() && best.isCheaperThan(getCode(layout))
 }
 
 // placeReplacements returns a placement in which the fragments outside indexes keep their nodes.

@@ -28,15 +28,22 @@ func (s *Store) Read(ctx context.Context, layout *pack.Layout, offset int64, tar
 	if err := checkRange(layout, offset, int64(len(target))); err != nil || len(target) == 0 {
 		return err
 	}
+	spans := layout.ListSpans(offset, int64(len(target)))
+	if layout.IsAppendable() {
+		s.counters.spanReads.Add(1)
+		s.counters.readSpans.Add(uint64(len(spans)))
+		if cached := s.stripes.findRange(layout.ID, offset, len(target)); cached != nil {
+			copy(target, cached)
+			return nil
+		}
+	}
 	s.counters.readBytes.Add(uint64(len(target)))
-	end := offset + int64(len(target))
-	firstIndex, lastIndex := offset/layout.CellSize, (end-1)/layout.CellSize
-	return runConcurrently(ctx, int(lastIndex-firstIndex+1), func(ctx context.Context, number int) error {
-		index := firstIndex + int64(number)
-		cellStart := index * layout.CellSize
-		start := max(offset, cellStart)
-		part := target[start-offset : min(end, cellStart+layout.CellSize)-offset]
-		return s.readCells(ctx, layout, start-cellStart, []cellTarget{{int(index), part}})
+	parts := make([][]byte, len(spans))
+	for number, span := range spans {
+		parts[number], target = target[:span.Size], target[span.Size:]
+	}
+	return runConcurrently(ctx, len(spans), func(ctx context.Context, number int) error {
+		return s.readCells(ctx, layout, spans[number].FragmentOffset, []cellTarget{{spans[number].Index, parts[number]}})
 	})
 }
 

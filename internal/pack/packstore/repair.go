@@ -27,6 +27,9 @@ func (s *Store) Repair(ctx context.Context, layout *pack.Layout, plan Plan, rese
 // executePlan is Repair on this node.
 func (s *Store) executePlan(ctx context.Context, layout *pack.Layout, plan Plan, reservation uint64) (pack.Layout, error) {
 	indexes, memory := plan.indexes, s.layoutMemory
+	if layout.IsAppendable() && len(indexes) == 0 {
+		return pack.Layout{}, fmt.Errorf("pack %s is appendable, and cannot be encoded anew", layout.ID)
+	}
 	if len(indexes) == 0 {
 		indexes = listIndexes(int(layout.DataCount))
 	}

@@ -52,6 +52,7 @@ type Store struct {
 	hedging, bulkHedging hedgePolicy
 	incoming             incomingTable
 	counters             counters
+	stripes              stripeCache
 
 	// repairMemory and layoutMemory bound the cells that the node rebuilds in scheduler.ClassRepair and in other classes.
 	repairMemory, layoutMemory *semaphore.Weighted
@@ -65,19 +66,21 @@ type Store struct {
 
 type counters struct {
 	writtenPacks, writtenBytes, incompleteWrites atomic.Uint64
+	stripes, readSpans, spanReads                atomic.Uint64
 	sharedBytes                                  atomic.Uint64
 	readBytes, decodedReads, hedgedReads         atomic.Uint64
 }
 
 // Statistics holds the counters of a Store. Bytes are those of packs, without parity.
 type Statistics struct {
-	WrittenPacks     uint64
-	WrittenBytes     uint64
-	IncompleteWrites uint64 // Returned with a missing fragment.
-	SharedBytes      uint64 // Of fragments, which their nodes built from their own copies.
-	ReadBytes        uint64
-	DecodedReads     uint64 // Ranges that were restored from other fragments.
-	HedgedReads      uint64 // Ranges for which other fragments were requested because of a delay.
+	WrittenPacks                        uint64
+	WrittenBytes                        uint64
+	IncompleteWrites                    uint64 // Returned with a missing fragment.
+	SharedBytes                         uint64 // Of fragments, which their nodes built from their own copies.
+	ReadBytes                           uint64
+	Stripes, StripedReads, StripedSpans uint64
+	DecodedReads                        uint64 // Ranges that were restored from other fragments.
+	HedgedReads                         uint64 // Ranges for which other fragments were requested because of a delay.
 }
 
 // New registers the handlers of a store. It has no peers until SetMembers.
@@ -93,6 +96,7 @@ func New(options Options) *Store {
 	s.incoming.streams = map[uint64]*incomingStream{}
 	options.Transport.Handle(methodWrite, s.handleWrite)
 	options.Transport.Handle(methodAppend, s.handleAppend)
+	options.Transport.Handle(methodWriteCell, s.handleWriteCell)
 	options.Transport.Handle(methodAbort, s.handleAbort)
 	options.Transport.Handle(methodProgress, s.handleProgress)
 	options.Transport.Handle(methodRead, s.handleRead)
@@ -115,6 +119,7 @@ func (s *Store) GetStatistics() Statistics {
 	c := &s.counters
 	return Statistics{
 		WrittenPacks: c.writtenPacks.Load(), WrittenBytes: c.writtenBytes.Load(), IncompleteWrites: c.incompleteWrites.Load(),
+		Stripes: c.stripes.Load(), StripedReads: c.spanReads.Load(), StripedSpans: c.readSpans.Load(),
 		SharedBytes: c.sharedBytes.Load(), ReadBytes: c.readBytes.Load(), DecodedReads: c.decodedReads.Load(), HedgedReads: c.hedgedReads.Load(),
 	}
 }

@@ -53,3 +53,13 @@ func (s *Server) readLocalShard(address Address, read func(*shard.Shard) error) 
 	group := s.host.GetGroup(multiraft.GroupID(address.Shard))
 	return !s.isClosed && group != nil && address.Cluster == s.transport.GetSelf().GetSite() && read(getShard(group)) == nil
 }
+
+// HasLocalRecord reports whether this node's replica has a record or a tombstone of key.
+func (s *Server) HasLocalRecord(address Address, key object.Key) (found bool) {
+	s.readLocalShard(address, func(replica *shard.Shard) error {
+		record, err := replica.GetRecord(key)
+		found = record != nil
+		return err
+	})
+	return found
+}

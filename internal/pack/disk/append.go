@@ -2,7 +2,9 @@ package disk
 
 import (
 	"errors"
+	"os"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -44,4 +46,15 @@ func (d *Disk) WriteCell(id pack.FragmentID, offset int64, cell []byte, isLast b
 		err = d.measureSync(file.SyncData)
 	}
 	return errors.Join(d.observeWriteError(err), file.Close())
+}
+
+// seekTime makes each pack disk perform one sync at a time, for that long, to compare the designs on spinning disks.
+var seekTime, _ = time.ParseDuration(os.Getenv("EPOCHSTORE_SEEK_TIME"))
+
+func (d *Disk) simulateSeek() {
+	if seekTime > 0 {
+		d.head.Lock()
+		defer d.head.Unlock()
+		time.Sleep(seekTime)
+	}
 }

@@ -56,6 +56,7 @@ type Disk struct {
 	// hasBlockingWriteback is set if the file system cannot start a writeback without a full sync, as on ZFS.
 	hasBlockingWriteback atomic.Bool
 
+	head   sync.Mutex // See simulateSeek.
 	mutex  sync.Mutex
 	health health
 	// durableShards holds the shards whose directory is known to survive a power loss.

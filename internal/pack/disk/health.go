@@ -162,6 +162,7 @@ func (d *Disk) IsSealed() bool {
 }
 
 func (d *Disk) measureSync(sync func() error) error {
+	d.simulateSeek()
 	start := time.Now()
 	d.updateHealth(func(h *health) {
 		if h.syncCount++; h.syncCount == 1 {

@@ -17,7 +17,7 @@ The shard's leader appends photos to one open pack, and logs only their location
 - The leader keeps its last 96 MiB of stripes in memory, from which it ships.
 - Bodies under 16 KiB, overwrites, versioned buckets and requests that reach another node use the log. So does a body whose stripe fails.
 
-The prototype implements that much, in about 450 lines. It is not in this tree.
+The prototype implements that much, in about 450 lines. It is commit f0a5d11b, and not in this tree.
 
 ## Measurements
 

@@ -9,7 +9,7 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-//msgp:ignore Event EventKind Grant Response
+//msgp:ignore Event EventKind Grant
 
 // EventKind is the value of Event.Kind.
 type EventKind string
@@ -72,15 +72,6 @@ type Event struct {
 type Grant struct {
 	Grantee     object.UserID `json:"grantee"`
 	Permissions []string      `json:"permissions"`
-}
-
-// Response is the answer to a request for changes.
-type Response struct {
-	Events []Event `json:"events"`
-	Cursor string  `json:"cursor,omitempty"` // Empty after the inventory of a bucket without a feed.
-	// IsTruncated says that further events may exist already.
-	IsTruncated bool   `json:"is_truncated"`
-	LagCount    uint64 `json:"lag_events"` // In the shards that answered.
 }
 
 // FormatSequencer returns text of a fixed width that orders the contents of one key as the store does.

@@ -1,7 +1,6 @@
 package s3
 
 import (
-	"encoding/json"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/bucket/policy"
@@ -42,7 +41,7 @@ func listChanges(r *request) error {
 	for index := range result.Events {
 		r.removeDeniedFields(&result.Events[index])
 	}
-	document, err := json.Marshal(result.MakeResponse())
+	document, err := result.MakeResponse().EncodeJSON()
 	if err != nil {
 		return err
 	}

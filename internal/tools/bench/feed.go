@@ -1,8 +1,10 @@
 package bench
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -26,7 +28,7 @@ type FeedDelays struct {
 	Drained latency.Summary `json:"drained,omitzero"`
 }
 
-// feedConsumers follow the bucket's feed on the primary, each in one partition.
+// feedConsumers follow the bucket's feed on the primary, each in one partition. Each decodes a reply while it fetches the next.
 type feedConsumers struct {
 	running sync.WaitGroup
 
@@ -54,40 +56,62 @@ func (r *run) startFeedConsumers(ctx context.Context, bucket string, count int) 
 			}
 		}
 		query := url.Values{"changes": {""}, "max-events": {"10000"}, "wait": {"1"}, "start": {"now"}, "partition": {feed.Partition{Index: index, Count: count}.String()}}
+		pages := make(chan []byte)
 		r.consumers.running.Go(func() {
+			for page := range pages {
+				r.consumers.recordDelays(page)
+			}
+		})
+		r.consumers.running.Go(func() {
+			defer close(pages)
 			for cluster := r.primary; ctx.Err() == nil; {
-				if r.consumers.readPage(clients[cluster], bucket, query) != nil {
+				page, err := fetchFeedPage(clients[cluster], bucket, query)
+				if err != nil {
 					cluster = cluster.GetPeer()
 					_ = wait.Sleep(ctx, feedRetryDelay)
+					continue
 				}
+				pages <- page
 			}
 		})
 	}
 	return nil
 }
 
-// readPage advances query, unless the node is no primary.
-func (c *feedConsumers) readPage(client *s3client.Client, bucket string, query url.Values) error {
+// fetchFeedPage returns the next reply and advances query, unless the node is no primary. It decodes only the cursor.
+func fetchFeedPage(client *s3client.Client, bucket string, query url.Values) ([]byte, error) {
 	var response s3client.Response
 	if err := client.Do(&s3client.Request{Method: http.MethodGet, Bucket: bucket, Query: query.Encode()}, &response); err != nil {
-		return err
+		return nil, err
 	}
 	if role := string(response.Header.Peek("X-Epochstore-Role")); role != "primary" || response.CheckStatus() != nil {
-		return fmt.Errorf("a node in role %s answered with status %d", role, response.Header.StatusCode())
+		return nil, fmt.Errorf("a node in role %s answered with status %d", role, response.Header.StatusCode())
 	}
+	rest, startsWithCursor := bytes.CutPrefix(response.Body, []byte(`{"cursor":`))
+	if !startsWithCursor {
+		return nil, errors.New("the reply does not start with a cursor")
+	}
+	var cursor string
+	if err := json.NewDecoder(bytes.NewReader(rest)).Decode(&cursor); err != nil {
+		return nil, err
+	}
+	query.Del("start")
+	query.Del("partition")
+	query.Set("cursor", cursor)
+	return response.Body, nil
+}
+
+// recordDelays decodes a reply, and records the delay of each event until then.
+func (c *feedConsumers) recordDelays(body []byte) {
 	var page struct {
-		Cursor string
 		Events []struct {
 			Origin string
 			Time   time.Time
 		}
 	}
-	if err := json.Unmarshal(response.Body, &page); err != nil {
-		return err
+	if json.Unmarshal(body, &page) != nil {
+		return // The summary then counts fewer events.
 	}
-	query.Del("start")
-	query.Del("partition")
-	query.Set("cursor", page.Cursor)
 	now := time.Now()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -100,7 +124,6 @@ func (c *feedConsumers) readPage(client *s3client.Client, bucket string, query u
 			c.drained.Record(now.Sub(event.Time))
 		}
 	}
-	return nil
 }
 
 func (c *feedConsumers) startMeasuring(from time.Time) {

@@ -31,6 +31,7 @@ The credentials come from AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_REGIO
 	flags.StringSliceVar(&options.Operations, "operations", s3bench.ListOperations(), "operations to time; put always runs")
 	sizes := flags.StringSlice("sizes", []string{"1KiB", "128KiB", "1MiB", "1GiB"}, "object sizes")
 	maxBytes := flags.String("max-bytes", "2GiB", "most `bytes` that one operation stores at one size, but at least one object")
+	flags.BoolVar(&options.IsVersioned, "versioned", false, "enable versioning of the bucket")
 	flags.IntVar(&options.Concurrency, "concurrency", 256, "number of clients")
 	flags.DurationVar(&options.Duration, "duration", 5*time.Second, "longest time in which one operation starts requests at one size")
 	_ = command.MarkFlagRequired("endpoints") // It fails only for an unknown flag.

@@ -39,7 +39,7 @@ func (s *objectSet) timeOperations(ctx context.Context) []Result {
 		return err
 	}
 	result, objectCount := s.timeOperation(ctx, recordedPut, s.maxObjectCount)
-	results, copyCount, deletedCount := []Result{result}, 0, 0
+	results, copyCount, multipartCount, deletedCount := []Result{result}, 0, 0, 0
 	for _, c := range s.clients {
 		c.storedNumbers = storedNumbers
 	}
@@ -50,6 +50,8 @@ func (s *objectSet) timeOperations(ctx context.Context) []Result {
 		switch current.name {
 		case copyOperation.name:
 			result, copyCount = s.timeOperation(ctx, current, s.maxObjectCount)
+		case multipartOperation.name:
+			result, multipartCount = s.timeOperation(ctx, current, s.maxObjectCount)
 		case deleteOperation.name:
 			result, deletedCount = s.timeOperation(ctx, current, objectCount)
 		default:
@@ -57,9 +59,13 @@ func (s *objectSet) timeOperations(ctx context.Context) []Result {
 		}
 		results = append(results, result)
 	}
+	if s.options.IsVersioned { // Run deletes the versions.
+		return results
+	}
 	cleanup := context.WithoutCancel(ctx)
 	s.runRequests(cleanup, deleteOperation, deletedCount, objectCount)
-	s.runRequests(cleanup, operation{send: (*client).deleteCopy}, 0, copyCount)
+	s.runRequests(cleanup, newCleanup("copies"), 0, copyCount)
+	s.runRequests(cleanup, newCleanup("multipart"), 0, multipartCount)
 	return results
 }
 

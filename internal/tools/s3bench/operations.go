@@ -18,6 +18,7 @@ const (
 	maxSignedBodySize = 8 << 20
 	prefixCount       = 256
 	listPageSize      = 100
+	rangeSize         = 4 << 10
 )
 
 var errWrongBody = errors.New("a GET returned a body that differs from the uploaded one")
@@ -29,16 +30,21 @@ type operation struct {
 }
 
 var (
-	putOperation    = operation{"put", true, (*client).putObject}
-	copyOperation   = operation{"copy", true, (*client).copyObject}
-	deleteOperation = operation{"delete", false, (*client).deleteObject}
-	laterOperations = []operation{
+	putOperation       = operation{"put", true, (*client).putObject}
+	copyOperation      = operation{"copy", true, (*client).copyObject}
+	multipartOperation = operation{"multipart", true, (*client).uploadInOnePart}
+	deleteOperation    = operation{"delete", false, (*client).deleteObject}
+	laterOperations    = []operation{
 		{"get", true, (*client).getObject},
+		{"range", false, (*client).getRange},
 		{"head", false, (*client).headObject},
 		{"tagging", false, (*client).putTagging},
+		{"get-tagging", false, (*client).getTagging},
 		{"acl", false, (*client).putACL},
 		{"list", false, (*client).listObjects},
+		{"list-versions", false, (*client).listVersions},
 		copyOperation,
+		multipartOperation,
 		deleteOperation,
 	}
 )
@@ -85,7 +91,31 @@ func (c *client) selectObject(number int) int {
 func (c *client) selectKey(number int) string { return c.formatKey("objects", c.selectObject(number)) }
 
 func (c *client) putObject(number int) error {
-	request := s3client.Request{Method: http.MethodPut, Key: c.formatKey("objects", number)}
+	return c.sendBody(s3client.Request{Method: http.MethodPut, Key: c.formatKey("objects", number)}, number)
+}
+
+// uploadInOnePart sends the three requests of a multipart upload.
+func (c *client) uploadInOnePart(number int) error {
+	key := c.formatKey("multipart", number)
+	if err := c.send(&s3client.Request{Method: http.MethodPost, Key: key, Query: "uploads="}); err != nil {
+		return err
+	}
+	query := "uploadId=" + s3client.EscapeQueryValue(string(c.response.FindElement("UploadId")))
+	if err := c.sendBody(s3client.Request{Method: http.MethodPut, Key: key, Query: "partNumber=1&" + query}, number); err != nil {
+		return err
+	}
+	c.buffer = fmt.Appendf(c.buffer[:0], "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>%s</ETag></Part></CompleteMultipartUpload>", c.response.Header.Peek("ETag"))
+	if err := c.send(&s3client.Request{Method: http.MethodPost, Key: key, Query: query, Body: c.buffer}); err != nil {
+		return err
+	}
+	if code := c.response.GetErrorCode(); code != "" { // A completion can fail after its status has been sent.
+		return fmt.Errorf("status 200 with error %s", code)
+	}
+	return nil
+}
+
+// sendBody sends request with the body of the object with the given number.
+func (c *client) sendBody(request s3client.Request, number int) error {
 	body := c.bodies.NewReader(history.Value(number), c.size)
 	if c.size > maxSignedBodySize {
 		request.Stream, request.StreamSize = body, c.size
@@ -116,6 +146,20 @@ func (c *client) getObject(number int) error {
 	return nil
 }
 
+// getRange reads the first rangeSize bytes.
+func (c *client) getRange(number int) error {
+	length := min(c.size, rangeSize)
+	headers := []s3client.Header{{Name: "range", Value: fmt.Sprintf("bytes=0-%d", length-1)}}
+	if err := c.send(&s3client.Request{Method: http.MethodGet, Key: c.selectKey(number), Headers: headers}); err != nil {
+		return err
+	}
+	if expected := c.bodies.NewReader(history.Value(c.selectObject(number)), length); !expected.ConsumeEqual(c.response.Body) || !expected.IsAtEnd() {
+		c.hasReadWrongBody = true
+		return errWrongBody
+	}
+	return nil
+}
+
 type bodyComparer struct {
 	expected    *workload.BodyReader
 	isDifferent bool
@@ -135,16 +179,28 @@ func (c *client) putTagging(number int) error {
 	return c.send(&s3client.Request{Method: http.MethodPut, Key: c.selectKey(number), Query: "tagging=", Body: c.buffer})
 }
 
+func (c *client) getTagging(number int) error {
+	return c.send(&s3client.Request{Method: http.MethodGet, Key: c.selectKey(number), Query: "tagging="})
+}
+
 func (c *client) putACL(number int) error {
 	headers := []s3client.Header{{Name: "x-amz-acl", Value: "private"}}
 	return c.send(&s3client.Request{Method: http.MethodPut, Key: c.selectKey(number), Query: "acl=", Headers: headers})
 }
 
-// listObjects reads one page that starts within the objects of this size.
 func (c *client) listObjects(number int) error {
+	return c.listPage(number, "list-type=2&max-keys=%[1]d&prefix=%[2]s&start-after=%[3]s")
+}
+
+func (c *client) listVersions(number int) error {
+	return c.listPage(number, "key-marker=%[3]s&max-keys=%[1]d&prefix=%[2]s&versions=")
+}
+
+// listPage reads one page that starts within the objects of this size. queryFormat takes the page size, the prefix and the preceding key.
+func (c *client) listPage(number int, queryFormat string) error {
 	prefix := fmt.Sprintf("objects-%d/", c.size)
 	startAfter := fmt.Sprintf("%s%02x/", prefix, c.selectObject(number)%prefixCount)
-	query := fmt.Sprintf("list-type=2&max-keys=%d&prefix=%s&start-after=%s", listPageSize, s3client.EscapeQueryValue(prefix), s3client.EscapeQueryValue(startAfter))
+	query := fmt.Sprintf(queryFormat, listPageSize, s3client.EscapeQueryValue(prefix), s3client.EscapeQueryValue(startAfter))
 	if err := c.send(&s3client.Request{Method: http.MethodGet, Query: query}); err != nil {
 		return err
 	}
@@ -163,6 +219,9 @@ func (c *client) deleteObject(number int) error {
 	return c.send(&s3client.Request{Method: http.MethodDelete, Key: c.formatKey("objects", number)})
 }
 
-func (c *client) deleteCopy(number int) error {
-	return c.send(&s3client.Request{Method: http.MethodDelete, Key: c.formatKey("copies", number)})
+// newCleanup returns the operation that deletes the keys of one kind.
+func newCleanup(kind string) operation {
+	return operation{send: func(c *client, number int) error {
+		return c.send(&s3client.Request{Method: http.MethodDelete, Key: c.formatKey(kind, number)})
+	}}
 }

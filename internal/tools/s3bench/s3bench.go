@@ -33,6 +33,7 @@ type Options struct {
 	Sizes       []int64
 	Concurrency int
 	Duration    time.Duration
+	IsVersioned bool // The bucket has versioning enabled.
 	// MaxByteCount bounds what one operation stores at one size, and the bytes in flight.
 	MaxByteCount int64
 }
@@ -103,6 +104,11 @@ func Run(ctx context.Context, options Options, progress io.Writer) (results []Re
 	if err := clients[0].send(&s3client.Request{Method: http.MethodPut}); err != nil {
 		return nil, fmt.Errorf("create bucket %s: %w", bucket, err)
 	}
+	if options.IsVersioned {
+		if err := clients[0].enableVersioning(); err != nil {
+			return nil, fmt.Errorf("enable versioning of bucket %s: %w", bucket, err)
+		}
+	}
 	// Some stores allocate a bucket's storage at its first write, which should not be timed.
 	clients[0].size = workload.MinBodySize
 	if err := errors.Join(clients[0].putObject(0), clients[0].deleteObject(0)); err != nil {
@@ -114,7 +120,13 @@ func Run(ctx context.Context, options Options, progress io.Writer) (results []Re
 		set := objectSet{options: &options, clients: clients[:min(len(clients), maxObjectCount)], size: size, maxObjectCount: maxObjectCount}
 		results = append(results, set.timeOperations(ctx)...)
 	}
-	if err := clients[0].send(&s3client.Request{Method: http.MethodDelete}); err != nil {
+	if options.IsVersioned {
+		err = deleteVersions(context.WithoutCancel(ctx), clients)
+	}
+	if err == nil {
+		err = clients[0].send(&s3client.Request{Method: http.MethodDelete})
+	}
+	if err != nil {
 		_, _ = fmt.Fprintf(progress, "Bucket %s remains: %v\n", bucket, err)
 	}
 	if slices.ContainsFunc(clients, func(c *client) bool { return c.hasReadWrongBody }) {

@@ -27,17 +27,19 @@ func TestRunTimesEveryOperationAndDeletesItsBucket(t *testing.T) {
 	cluster := testcluster.Start(t, devcluster.Options{})
 	options, root := newOptions(cluster.GetEndpoints(topology.ClusterA)...), cluster.GetConfig().Root
 	options.Credentials = s3client.Credentials{AccessKeyID: root.AccessKey, SecretAccessKey: root.SecretKey}
-	results, err := Run(t.Context(), options, t.Output())
-	if err != nil || len(results) != len(options.Sizes)*len(options.Operations) {
-		t.Fatalf("%d results, error %v", len(results), err)
-	}
-	for _, result := range results {
-		if result.FailedCount > 0 || result.Latency.Count == 0 {
-			t.Errorf("%+v", result)
+	for _, options.IsVersioned = range []bool{false, true} {
+		results, err := Run(t.Context(), options, t.Output())
+		if err != nil || len(results) != len(options.Sizes)*len(options.Operations) {
+			t.Fatalf("%d results, error %v", len(results), err)
 		}
-	}
-	if buckets, err := cluster.NewClient(cluster.GetEndpoint()).ListBuckets(t.Context()); err != nil || len(buckets) > 0 {
-		t.Errorf("buckets %v remain, error %v", buckets, err)
+		for _, result := range results {
+			if result.FailedCount > 0 || result.Latency.Count == 0 {
+				t.Errorf("%+v", result)
+			}
+		}
+		if buckets, err := cluster.NewClient(cluster.GetEndpoint()).ListBuckets(t.Context()); err != nil || len(buckets) > 0 {
+			t.Errorf("buckets %v remain, error %v", buckets, err)
+		}
 	}
 }
 

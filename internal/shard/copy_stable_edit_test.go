@@ -99,13 +99,16 @@ func TestDelayedSelfCopyInheritsAKeyEditThatArrivesOverwritten(t *testing.T) {
 // moveSnapshotsToLegacyKeys stores a copy of each snapshot under its key without object.KeyEdit.HasSnapshotPrefix, and deletes the original.
 func (e *testEndpoint) moveSnapshotsToLegacyKeys() {
 	keys, batch, movedCount := e.listStoredKeys(), e.table.Load().NewBatch(), 0
+	tx := transaction{Shard: e.Shard, batch: batch}
 	for _, key := range keys {
 		if edit, _ := key.ParseKeyEdit(); edit.HasSnapshotPrefix {
 			row, _, err := batch.Get(makeRecordKey(key))
 			require.NoError(e.t, err)
 			edit.HasSnapshotPrefix, movedCount = false, movedCount+1
-			batch.Set(makeRecordKey(edit.MakeKey(testKey)), bytes.Clone(row.Value), rowstore.Body{})
-			batch.Delete(makeRecordKey(key))
+			moved := recordRow{key: edit.MakeKey(testKey), rowKey: makeRecordKey(edit.MakeKey(testKey))}
+			batch.Set(moved.rowKey, bytes.Clone(row.Value), rowstore.Body{})
+			require.NoError(e.t, tx.updateKeyEditIndex(&moved, true))
+			require.NoError(e.t, tx.removeKeyEdit(key))
 		}
 	}
 	if require.NoError(e.t, batch.Commit()); movedCount == 0 {

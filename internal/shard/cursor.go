@@ -5,7 +5,6 @@ import (
 	"math"
 
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 
 //msgp:ignore recordIterator Cursor cursorSource
@@ -19,15 +18,20 @@ const (
 
 // recordIterator reads records as of the moment it was opened, with prefix tombstones merged in.
 type recordIterator struct {
-	rows     rowstore.Iterator
+	rows     rowIterator
 	prefixes prefixCursor
 }
 
-func (v view) openRecordIterator(lower, upper []byte) (iterator recordIterator, err error) {
+func (v view) openRecordIterator(lower, upper []byte) (recordIterator, error) {
+	return v.openRecordsOf(func() (rowIterator, error) { return v.rows.NewIterator(lower, upper) })
+}
+
+// openRecordsOf returns an iterator over the records of openRows.
+func (v view) openRecordsOf(openRows func() (rowIterator, error)) (iterator recordIterator, err error) {
 	if iterator.prefixes, err = v.openPrefixCursor(); err != nil {
 		return iterator, err
 	}
-	if iterator.rows, err = v.rows.NewIterator(lower, upper); err != nil {
+	if iterator.rows, err = openRows(); err != nil {
 		return iterator, errors.Join(err, iterator.prefixes.close())
 	}
 	return iterator, nil

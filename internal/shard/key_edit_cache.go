@@ -69,7 +69,7 @@ func (c *keyEditCache) listReportedEdits(source view) (_ keyEdits, err error) {
 	}
 	c.reportedEdits = nil
 	firstEdit := makeRecordKey(c.key.MakeKeyEditPrefix())
-	err = scanValues(source.rows, makeRecordKey(makeFollowingKey(makeKeyEditSentinel(c.key))), makeRecordKey(c.key.MakeSnapshotStart()), func(rowKey []byte, stored *storedRecord) bool {
+	err = source.scanStoredKeyEdits(makeFollowingKey(makeKeyEditSentinel(c.key)), c.key.MakeSnapshotStart(), func(rowKey []byte, stored *storedRecord) bool {
 		if bytes.Compare(rowKey, firstEdit) < 0 {
 			c.hasLegacyEdits = true
 		} else {

@@ -149,7 +149,9 @@ func (tx *transaction) settleChanges(key object.Key, changes keyChanges, cache *
 		return err
 	}
 	for index := range stableCount {
-		tx.batch.Delete(makeRecordKey(edits[index].MakeKey(key)))
+		if err := tx.removeKeyEdit(edits[index].MakeKey(key)); err != nil {
+			return err
+		}
 	}
 	return nil
 }

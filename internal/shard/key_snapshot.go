@@ -86,7 +86,7 @@ func (v view) appendSourceSnapshots(snapshots keyEdits, history keyHistory, edit
 		return snapshots, nil
 	}
 	slices.SortFunc(prefixes, bytes.Compare)
-	rows, err := v.rows.NewIterator(prefixes[0], makeRecordKey(makePrefixEnd(key.MakeKeyEditPrefix())))
+	rows, err := v.openKeyEditRows(decodeRecordKey(prefixes[0]), makePrefixEnd(key.MakeKeyEditPrefix()))
 	if err != nil {
 		return nil, err
 	}

@@ -13,14 +13,14 @@ import (
 // maxConversionLength is the number of rows in one SummarizeVersions or DigestRecords. It limits how long the command delays a user's write.
 const maxConversionLength = 512
 
-// The row keys that bound the records of object.NamespaceVersions.
+// The row keys that bound the records of object.NamespaceVersions and object.NamespaceKeyEdits.
 var (
 	versionRowsStart = []byte{prefixRecord, byte(object.NamespaceVersions)}
-	versionRowsEnd   = []byte{prefixRecord, byte(object.NamespaceVersions + 1)}
+	versionRowsEnd   = []byte{prefixRecord, byte(object.NamespaceKeyEdits + 1)}
 )
 
-// SummarizeVersions adds the next versions to the summaries of their objects, which later writes
-// keep current. Cluster versions before release.VersionSettledKeys had no summaries. It has no result.
+// SummarizeVersions adds the next versions and key edits to the summaries and indexes of their objects, which later
+// writes keep current. Cluster versions before release.VersionSettledKeys had no summaries. It has no result.
 type SummarizeVersions struct {
 	RowLimit int
 }

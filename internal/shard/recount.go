@@ -122,7 +122,9 @@ func (r *recount) countRow(rowKey []byte, row rowstore.Row) (err error) {
 		var stored storedRecord
 		err = decodeValue(rowKey, row, &stored)
 		r.countRecord(rowKey, &stored)
-		err = cmp.Or(err, r.countVersion(rowKey, &stored.Record))
+		err = cmp.Or(err, r.countVersion(rowKey, &stored.Record), r.countKeyEdit(rowKey))
+	case prefixKeyEditIndex:
+		err = r.countKeyEditIndex(rowKey, row)
 	case prefixNullIndex:
 		r.addStored(rowKey, "the row count", 1)
 	case prefixVersionSummary:

@@ -75,7 +75,9 @@ func (a *ApplyCollectedDeletes) apply(tx *transaction) (any, error) {
 func (a *ApplyCollectedDeletes) applyToRecord(tx *transaction, key object.Key) error {
 	// The peer's copy has brought the effect of such an edit. The tombstones that would show its target are gone.
 	if edit, isKeyEdit := key.ParseKeyEdit(); isKeyEdit && !edit.Version.After(a.Stable) {
-		tx.batch.Delete(makeRecordKey(key))
+		if err := tx.removeKeyEdit(key); err != nil {
+			return err
+		}
 		return nil
 	}
 	row, err := tx.loadRecord(key)

@@ -132,11 +132,19 @@ func (tx *transaction) detectPlaceholder(body rowstore.Body, data []byte) {
 func scanValues[T any, P interface {
 	*T
 	msgp.Unmarshaler
-}](table rowReader, lower, upper []byte, visit func(rowKey []byte, value *T) bool) (err error) {
+}](table rowReader, lower, upper []byte, visit func(rowKey []byte, value *T) bool) error {
 	iterator, err := table.NewIterator(lower, upper)
 	if err != nil {
 		return err
 	}
+	return scanIterator[T, P](iterator, visit)
+}
+
+// scanIterator is scanValues for the rows of iterator, which it closes.
+func scanIterator[T any, P interface {
+	*T
+	msgp.Unmarshaler
+}](iterator rowIterator, visit func(rowKey []byte, value *T) bool) (err error) {
 	defer func() { err = errors.Join(err, iterator.Close()) }()
 	for valid := iterator.First(); valid; valid = iterator.Next() {
 		value := new(T)

@@ -246,7 +246,12 @@ func (r *unitReader) hasKeyEditAfterPinned() bool {
 
 // addRange adds the records in [first, end). If a limit leaves some unread, it returns the key of the last one that it has read.
 func (r *unitReader) addRange(first, end object.Key, rowLimit int) (last object.Key, err error) {
-	iterator, err := r.source.openRecordIterator(makeRecordKey(first), makeRecordKey(end))
+	iterator, err := r.source.openRecordsOf(func() (rowIterator, error) {
+		if first.IsVersion() {
+			return r.source.rows.NewIterator(makeRecordKey(first), makeRecordKey(end))
+		}
+		return r.source.openKeyEditRows(first, end)
+	})
 	if err != nil {
 		return last, err
 	}

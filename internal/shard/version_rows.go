@@ -2,7 +2,6 @@ package shard
 
 import (
 	"bytes"
-	"errors"
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/object"
@@ -43,19 +42,12 @@ func (v view) openVersionRows(key object.Key, highest, end object.VersionID) (ro
 }
 
 // scanStoredVersions is scanValues for the rows of the object key at or beneath position highest.
-func (v view) scanStoredVersions(key object.Key, highest object.VersionID, visit func(rowKey []byte, stored *storedRecord) bool) (err error) {
+func (v view) scanStoredVersions(key object.Key, highest object.VersionID, visit func(rowKey []byte, stored *storedRecord) bool) error {
 	rows, err := v.openVersionRows(key, highest, object.CurrentVersionID)
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, rows.Close()) }()
-	for isValid := rows.First(); isValid; isValid = rows.Next() {
-		stored := new(storedRecord)
-		if err := decodeValue(rows.Key(), rows.Row(), stored); err != nil || !visit(rows.Key(), stored) {
-			return err
-		}
-	}
-	return nil
+	return scanIterator(rows, visit)
 }
 
 // listedRows iterates over the rows that exist among rowKeys, which are in ascending order.

@@ -103,7 +103,7 @@ func (s *versionSummary) appendEncoding(buffer []byte) []byte {
 	return buffer
 }
 
-// summaryDecoder reads the result of appendEncoding.
+// summaryDecoder reads a versionSummary or a keyEditIndex.
 type summaryDecoder struct {
 	data        []byte
 	isTruncated bool
@@ -112,6 +112,13 @@ type summaryDecoder struct {
 func (d *summaryDecoder) readInteger() uint64 {
 	value, size := binary.Uvarint(d.data)
 	d.data, d.isTruncated = d.data[max(size, 0):], d.isTruncated || size <= 0
+	return value
+}
+
+func (d *summaryDecoder) readBytes() []byte {
+	length := d.readInteger()
+	value := d.data[:min(length, uint64(len(d.data)))]
+	d.data, d.isTruncated = d.data[len(value):], d.isTruncated || uint64(len(value)) < length
 	return value
 }
 
@@ -150,7 +157,7 @@ func (s *versionSummary) loadRow(rows rowReader, rowKey []byte) error {
 // hasSummaries reports whether the summaries cover every row. Until then no read uses them.
 func (s *state) hasSummaries() bool { return bytes.Equal(s.VersionsSummarizedBelow, versionRowsEnd) }
 
-// isSummarized reports whether the summaries cover rowKey, the key of a record in object.NamespaceVersions.
+// isSummarized reports whether the summaries cover rowKey, the key of a version or of a key edit.
 func (s *state) isSummarized(rowKey []byte) bool {
 	return bytes.Compare(rowKey, s.VersionsSummarizedBelow) < 0
 }
@@ -169,8 +176,11 @@ func (v view) loadSummary(key object.Key, summary *versionSummary) (isKnown bool
 	return err == nil, err
 }
 
-// updateSummary follows each change to row, and updates row.exists if that is a version. stored is nil if the row was deleted.
+// updateSummary follows each change to row, and updates row.exists if that is a version or a key edit. stored is nil if the row was deleted.
 func (tx *transaction) updateSummary(row *recordRow, stored *object.Record) error {
+	if row.key.GetNamespace() == object.NamespaceKeyEdits {
+		return tx.updateKeyEditIndex(row, stored != nil)
+	}
 	cache := &tx.buffers.versions
 	cache.recordNullRow(row.key, stored != nil)
 	if !row.key.IsVersion() || !tx.state.isSummarized(row.rowKey) || stored == nil && !row.exists {

@@ -90,7 +90,18 @@ type VersionID struct {
 
 // Compare orders positions. A self-copy sorts directly above its source, so its bytes never rise above an upload that has yet to drain.
 func (id VersionID) Compare(other VersionID) int {
-	return cmp.Or(cmp.Or(id.Source, id.Version).Compare(cmp.Or(other.Source, other.Version)), id.Version.Compare(other.Version))
+	if order := id.GetOrigin().Compare(other.GetOrigin()); order != 0 {
+		return order
+	}
+	return id.Version.Compare(other.Version)
+}
+
+// GetOrigin returns the version of the upload or delete marker at id, or of the upload that it has copied.
+func (id VersionID) GetOrigin() Version {
+	if id.Source != (Version{}) {
+		return id.Source
+	}
+	return id.Version
 }
 
 // appendInverted appends an encoding of id that sorts higher positions first.

@@ -158,7 +158,7 @@ func (v view) scanHistoryRanges(key object.Key, ranges []historyRange, purge obj
 		for ; isBeforeStart || !selected.isLast(past); isBeforeStart = false {
 			var isValid bool
 			if isBeforeStart {
-				isValid = rows.SeekGE(makeRecordKey(key.MakeVersionKey(selected.start)))
+				isValid = rows.seekPosition(selected.start)
 			} else {
 				isValid = rows.Next()
 			}

@@ -138,9 +138,9 @@ func (v view) listEarlierVersions(key object.Key, position object.VersionID, fro
 	defer func() { err = errors.Join(err, rows.Close()) }()
 	var higher storedRecord
 	for isValid := rows.First(); isValid; {
-		id := decodeRecordKey(rows.Key()).GetVersionID()
+		id := rows.position
 		if id.Version.After(through) { // The self-copies of one source are ordered by creation.
-			isValid = rows.SeekGE(makeRecordKey(key.MakeVersionKey(object.VersionID{Version: through, Source: id.Source})))
+			isValid = rows.seekPosition(object.VersionID{Version: through, Source: id.Source})
 			continue
 		}
 		if err := decodeValue(rows.Key(), rows.Row(), &higher); err != nil {

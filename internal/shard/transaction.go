@@ -144,7 +144,7 @@ func scanValues[T any, P interface {
 func scanIterator[T any, P interface {
 	*T
 	msgp.Unmarshaler
-}](iterator rowIterator, visit func(rowKey []byte, value *T) bool) (err error) {
+}](iterator rowScanner, visit func(rowKey []byte, value *T) bool) (err error) {
 	defer func() { err = errors.Join(err, iterator.Close()) }()
 	for valid := iterator.First(); valid; valid = iterator.Next() {
 		value := new(T)

@@ -135,7 +135,7 @@ func (s *Shard) scanNamedVersions(source cursorSource, key object.Key, visit fun
 	if !summary.hasHead() {
 		return nil
 	}
-	isListed, positions := summary.rowCount == uint64(summary.recentCount), []object.VersionID{summary.head}
+	isListed, positions := summary.isListed(), []object.VersionID{summary.head}
 	for _, recent := range summary.listRecent() {
 		if isListed && recent.id.Compare(summary.head) < 0 {
 			positions = append(positions, recent.id)

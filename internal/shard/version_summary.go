@@ -10,7 +10,7 @@ import (
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 
-//msgp:ignore versionSummary summarizedRow summaryDecoder
+//msgp:ignore versionSummary summarizedRow positionGap summaryDecoder
 
 // An iterator over the versions of an object reads a block of every sstable that may have one. So each object with a row in
 // object.NamespaceVersions also has a summary, which a point lookup finds. It is local to the cluster.
@@ -33,6 +33,27 @@ type versionSummary struct {
 	latestOfOthers object.Version
 	recentCount    int
 	recent         [maxRecentRowCount]summarizedRow
+	gap            positionGap // It is valid, and stored, only unless isListed.
+}
+
+// positionGap is an open interval without a row. It lies beneath the uploads of the latest epoch, where the key edits of that epoch look for their target.
+type positionGap struct{ low, high object.VersionID }
+
+func (g positionGap) containsPosition(id object.VersionID) bool {
+	return id.Compare(g.low) > 0 && id.Compare(g.high) < 0
+}
+
+// excludePosition keeps g valid when the row id is added. No other row is above highest.
+func (g *positionGap) excludePosition(id, highest object.VersionID) {
+	switch epoch := id.GetOrigin().Epoch; {
+	case epoch > highest.GetOrigin().Epoch:
+		*g = positionGap{low: highest, high: id}
+	case !g.containsPosition(id):
+	case epoch == g.high.GetOrigin().Epoch:
+		g.high = id
+	default:
+		g.low = id
+	}
 }
 
 type summarizedRow struct {
@@ -49,6 +70,47 @@ func makeSummaryKey(key object.Key) []byte {
 func (s *versionSummary) listRecent() []summarizedRow { return s.recent[:s.recentCount] }
 
 func (s *versionSummary) hasHead() bool { return s.head != object.VersionID{} }
+
+// isListed reports whether recent has every row.
+func (s *versionSummary) isListed() bool { return s.rowCount == uint64(s.recentCount) }
+
+// mayHaveRow reports false if no row is at position.
+func (s *versionSummary) mayHaveRow(position object.VersionID) bool {
+	if s.isListed() {
+		return slices.ContainsFunc(s.listRecent(), func(row summarizedRow) bool { return row.id == position })
+	}
+	return position.Compare(s.highest) <= 0 && !s.gap.containsPosition(position)
+}
+
+// findNextPosition returns a position beneath the given one, such that no row lies between the two. It is zero if there is no lower row.
+func (s *versionSummary) findNextPosition(position object.VersionID) (next object.VersionID, isKnown bool) {
+	switch {
+	case s.isListed():
+		for _, row := range s.listRecent() {
+			if row.id.Compare(position) < 0 && row.id.Compare(next) > 0 {
+				next = row.id
+			}
+		}
+		return next, true
+	case position.Compare(s.highest) > 0:
+		return s.highest, true
+	}
+	return s.gap.low, position == s.gap.high || s.gap.containsPosition(position)
+}
+
+// countNewRow precedes the first recordWrite of the row id.
+func (s *versionSummary) countNewRow(id object.VersionID) {
+	if s.isListed() && s.recentCount == maxRecentRowCount {
+		var highest object.VersionID
+		s.gap = positionGap{}
+		for _, row := range s.recent {
+			s.gap.excludePosition(row.id, highest)
+			highest = slices.MaxFunc([]object.VersionID{highest, row.id}, object.VersionID.Compare)
+		}
+	}
+	s.gap.excludePosition(id, s.highest)
+	s.rowCount++
+}
 
 func (s *versionSummary) removeRecent(id object.VersionID) {
 	s.recentCount = len(slices.DeleteFunc(s.listRecent(), func(row summarizedRow) bool { return row.id == id }))
@@ -90,12 +152,24 @@ func appendVersionID(buffer []byte, id object.VersionID) []byte {
 	return appendVersion(appendVersion(buffer, id.Version), id.Source)
 }
 
+// The flags of an encoded versionSummary.
+const (
+	summaryMayHaveNullIndex = 1 << iota
+	summaryHasGap
+)
+
 // appendEncoding appends the fields as unsigned varints. The layout is part of the storage format.
 func (s *versionSummary) appendEncoding(buffer []byte) []byte {
 	buffer = appendVersionID(appendVersionID(buffer, s.head), s.highest)
 	buffer = appendVersion(binary.AppendUvarint(binary.AppendUvarint(buffer, s.rowCount), uint64(s.latestDate)), s.latestOfOthers)
-	if buffer = append(buffer, 0); s.mayHaveNullIndex {
-		buffer[len(buffer)-1] = 1
+	var flags byte
+	if s.mayHaveNullIndex {
+		flags = summaryMayHaveNullIndex
+	}
+	if s.isListed() {
+		buffer = append(buffer, flags)
+	} else {
+		buffer = appendVersionID(appendVersionID(append(buffer, flags|summaryHasGap), s.gap.low), s.gap.high)
 	}
 	for _, row := range s.listRecent() {
 		buffer = appendVersion(appendVersionID(buffer, row.id), row.latest)
@@ -134,7 +208,10 @@ func (s *versionSummary) decodeRow(rowKey []byte, row rowstore.Row) error {
 	decoder := summaryDecoder{data: row.Value}
 	s.head, s.highest = decoder.readVersionID(), decoder.readVersionID()
 	s.rowCount, s.latestDate, s.latestOfOthers = decoder.readInteger(), int64(decoder.readInteger()), decoder.readVersion()
-	s.mayHaveNullIndex = decoder.readInteger() != 0
+	flags := decoder.readInteger()
+	if s.mayHaveNullIndex, s.gap = flags&summaryMayHaveNullIndex != 0, (positionGap{}); flags&summaryHasGap != 0 {
+		s.gap = positionGap{low: decoder.readVersionID(), high: decoder.readVersionID()}
+	}
 	for s.recentCount = 0; len(decoder.data) > 0 && s.recentCount < maxRecentRowCount; s.recentCount++ {
 		s.recent[s.recentCount] = summarizedRow{id: decoder.readVersionID(), latest: decoder.readVersion()}
 	}
@@ -192,7 +269,7 @@ func (tx *transaction) updateSummary(row *recordRow, stored *object.Record) erro
 		return err
 	}
 	if !row.exists {
-		summary.rowCount++
+		summary.countNewRow(id)
 	}
 	row.exists = stored != nil
 	tx.updateNullIndex(summary, row.key, stored)

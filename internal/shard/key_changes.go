@@ -17,6 +17,7 @@ import (
 type keyChanges struct {
 	positions        []object.VersionID // Of named versions.
 	needsFullHistory bool               // Any version may be affected.
+	affectsEdits     bool               // A snapshot or the pending offers have changed, on which a self-copy or a target may depend.
 }
 
 func (c *keyChanges) reset() { *c = keyChanges{positions: c.positions[:0]} }
@@ -25,7 +26,8 @@ func (c *keyChanges) reset() { *c = keyChanges{positions: c.positions[:0]} }
 func (c *keyChanges) recordChange(row *recordRow, record *object.Record) {
 	switch namespace := row.key.GetNamespace(); {
 	case namespace == object.NamespaceUploads || namespace == object.NamespaceParts:
-	case isSnapshotKey(row.key): // It affects only self-copies, which every settlement derives.
+	case isSnapshotKey(row.key):
+		c.affectsEdits = true
 	case row.key.IsVersion() && !(row.Record.Content.Flags | record.Content.Flags).MayCoverVersions():
 		c.positions = append(c.positions, row.key.GetVersionID())
 	default:
@@ -87,17 +89,9 @@ func (c *keyChanges) listAffectedRanges(edits keyEdits, null *object.Content, st
 }
 
 // loadAffectedHistory is loadHistory without the versions that settleChanges does not need for changes.
-func (v view) loadAffectedHistory(key object.Key, edits keyEdits, changes keyChanges) (keyHistory, error) {
-	if v.state.PendingCount > 0 {
-		pending, err := v.loadPending(key)
-		if err != nil {
-			return keyHistory{}, err
-		}
-		// The discarded offers of a retired sender may include a revocation.
-		changes.needsFullHistory = changes.needsFullHistory || pending.isStored && len(pending.Offers) == 0
-	}
+func (v view) loadAffectedHistory(key object.Key, edits keyEdits, changes keyChanges, pending []Offer) (keyHistory, error) {
 	if changes.needsFullHistory {
-		return v.loadHistory(key, edits, nil)
+		return v.loadHistory(key, edits, nil, pending)
 	}
 	var null recordRow
 	purge, err := v.findPrefixVersion(key)
@@ -119,13 +113,13 @@ func (v view) loadAffectedHistory(key object.Key, edits keyEdits, changes keyCha
 			return keyHistory{}, err
 		}
 		if !slices.EqualFunc(undecided, edits.listUndecidedNulls(named), func(x, y *pastVersion) bool { return x.position == y.position }) {
-			return v.loadHistory(key, edits, nil)
+			return v.loadHistory(key, edits, nil, pending)
 		}
 	}
 	nullRow := &pastVersion{key: key, position: null.Record.GetPosition(), record: null.Record}
-	versions, err := v.addPendingVersions(key, slices.Insert(named, 0, nullRow), purge)
+	versions := v.addPendingVersions(key, slices.Insert(named, 0, nullRow), purge, pending)
 	slices.SortStableFunc(versions, compareHighestFirst)
-	return keyHistory{versions: versions, nullRow: nullRow}, err
+	return keyHistory{versions: versions, nullRow: nullRow}, nil
 }
 
 // listUndecidedNulls returns those of versions for which needsRowsOutsideRanges holds.

@@ -203,7 +203,7 @@ func countAffectedVersions(t *testing.T, versionCount int, hasNullVersion, remov
 	source := link.b.getView()
 	edits, _, err := source.listKeyEdits(testKey)
 	require.NoError(t, err)
-	history, err := source.loadAffectedHistory(testKey, edits, keyChanges{positions: []object.VersionID{unshipped}})
+	history, err := source.loadAffectedHistory(testKey, edits, keyChanges{positions: []object.VersionID{unshipped}}, nil)
 	require.NoError(t, err)
 	return len(history.versions)
 }

@@ -60,8 +60,8 @@ type keyHistory struct {
 }
 
 // loadHistory returns the past versions of key, down to a stable one beneath which none of edits can reach.
-// removals, which may be nil, maps the key of a row to a pending write that removes or replaces its version.
-func (v view) loadHistory(key object.Key, edits keyEdits, removals map[object.Key]object.Version) (keyHistory, error) {
+// removals, which may be nil, maps the key of a row to a pending write that removes or replaces its version. pending are the object's stored pending offers.
+func (v view) loadHistory(key object.Key, edits keyEdits, removals map[object.Key]object.Version, pending []Offer) (keyHistory, error) {
 	var null recordRow
 	if err := null.load(v, key); err != nil {
 		return keyHistory{}, err
@@ -85,9 +85,7 @@ func (v view) loadHistory(key object.Key, edits keyEdits, removals map[object.Ke
 		return !past.record.IsVisible() || past.position.Version.After(v.state.Stable) ||
 			len(edits) > 0 && (past.position.Compare(lowestFound) > 0 || !past.existedAt(edits[0].Version))
 	})
-	if err == nil {
-		versions, err = v.addPendingVersions(key, versions, purge)
-	}
+	versions = v.addPendingVersions(key, versions, purge, pending)
 	slices.SortStableFunc(versions, compareHighestFirst)
 	return keyHistory{versions: versions, nullRow: nullRow}, err
 }

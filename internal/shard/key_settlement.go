@@ -104,15 +104,21 @@ func (tx *transaction) settleChanges(key object.Key, changes keyChanges, cache *
 		return err
 	}
 	edits, legacySnapshots, err := cached.getEditCache(key).takeKeyEdits(source)
-	if err == nil {
-		edits, err = source.addPendingRevocations(key, edits)
+	pending := new(pendingUnit)
+	if err == nil && tx.state.PendingCount > 0 {
+		pending, err = source.loadPending(key)
 	}
 	if err != nil {
 		return err
 	}
+	edits = source.addPendingRevocations(edits, pending.Offers)
 	stableCount, _ := slices.BinarySearchFunc(edits, tx.state.Stable, func(edit *keyEdit, stable object.Version) int { return edit.Version.GetPrevious().Compare(stable) })
-	changes.needsFullHistory = changes.needsFullHistory || stableCount > 0
-	history, err := source.loadAffectedHistory(key, edits, changes)
+	hasDiscardedOffers := pending.isStored && len(pending.Offers) == 0 // Those of a retired sender may include a revocation.
+	changes.needsFullHistory = changes.needsFullHistory || stableCount > 0 || hasDiscardedOffers
+	if isSettled, err := tx.settleHiddenChanges(key, edits, changes); isSettled || err != nil {
+		return err
+	}
+	history, err := source.loadAffectedHistory(key, edits, changes, pending.Offers)
 	if err != nil {
 		return err
 	}
@@ -192,7 +198,8 @@ func (tx *transaction) settleVersion(past *pastVersion, tree *editTree, stableCo
 	}
 	record := past.record
 	record.RemoveDerivedEdits()
-	if tree.hasWithdrawnAuthority(&record, past.position) {
+	isCancelled := tree.hasWithdrawnAuthority(&record, past.position)
+	if isCancelled {
 		record.CancelDelegation()
 		// The peer may have settled the key edit before the grantee's edit arrived.
 		if err := tx.enqueueDirty(DirtyEntry{Key: past.key}); err != nil {
@@ -202,7 +209,9 @@ func (tx *transaction) settleVersion(past *pastVersion, tree *editTree, stableCo
 	tree.applyEdits(&record, past.position, 0, stableCount)
 	derived := record
 	tree.applyEdits(&derived, past.position, stableCount, len(tree.edits))
-	record.SetDerivedEdits(&derived)
+	if record.SetDerivedEdits(&derived); record.Underived == nil && past.record.Underived == nil && stableCount == 0 && !isCancelled {
+		return nil
+	}
 	return tx.storeIfChanged(past.key, &past.record, &record)
 }
 

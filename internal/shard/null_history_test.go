@@ -42,7 +42,7 @@ func (rows testHistoryRows) loadAffectedHistory(t *testing.T, edit *keyEdit, cha
 	for version, record := range rows {
 		require.NoError(t, tx.storeMetadata(testKey.MakeVersionKey(object.VersionID{Version: version}), &record))
 	}
-	history, err := tx.getView().loadAffectedHistory(testKey, keyEdits{edit}, keyChanges{positions: []object.VersionID{{Version: changed}}})
+	history, err := tx.getView().loadAffectedHistory(testKey, keyEdits{edit}, keyChanges{positions: []object.VersionID{{Version: changed}}}, nil)
 	require.NoError(t, err)
 	history.orderNullVersions()
 	return history

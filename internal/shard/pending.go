@@ -88,6 +88,7 @@ func (m *Merge) storePending(tx *transaction, unit Unit, effects []OfferEffect) 
 		tx.buffers.keyChanges.needsFullHistory = true
 	}
 	key := pending.Offers[0].Key.GetObjectKey()
+	tx.buffers.keyChanges.affectsEdits = true
 	pending.SenderIncarnation = m.SenderIncarnation
 	tx.setValue(makePendingKey(key), pending)
 	for index := range pending.Offers {
@@ -103,19 +104,15 @@ func (m *Merge) storePending(tx *transaction, unit Unit, effects []OfferEffect) 
 
 // addPendingVersions adds to history the versions of key that await their bodies. They count as delete markers, which no edit changes.
 // history must begin with the row of the null version.
-func (v view) addPendingVersions(key object.Key, history []*pastVersion, purge object.Version) ([]*pastVersion, error) {
-	if v.state.PendingCount == 0 {
-		return history, nil
-	}
-	pending, err := v.loadPending(key)
-	if len(pending.Offers) == 0 {
-		return history, err
+func (v view) addPendingVersions(key object.Key, history []*pastVersion, purge object.Version, pending []Offer) []*pastVersion {
+	if len(pending) == 0 {
+		return history
 	}
 	hasPosition := make(map[object.VersionID]bool, len(history))
 	for _, past := range history {
 		hasPosition[past.position] = true
 	}
-	for _, offer := range pending.Offers {
+	for _, offer := range pending {
 		past := &pastVersion{key: key.MakeVersionKey(offer.Record.GetPosition()), position: offer.Record.GetPosition(), record: offer.Record}
 		isKnown := hasPosition[past.position] || offer.Key == key && history[0].position.Compare(past.position) > 0
 		if applyCoveringVersion(&past.record, purge); !isKnown && past.record.IsVisible() && past.position.Version.After(v.state.Stable) {
@@ -123,16 +120,12 @@ func (v view) addPendingVersions(key object.Key, history []*pastVersion, purge o
 			history, hasPosition[past.position] = append(history, past), true
 		}
 	}
-	return history, err
+	return history
 }
 
-// addPendingRevocations adds to edits what the deferred key edits of key take away.
-func (v view) addPendingRevocations(key object.Key, edits keyEdits) (keyEdits, error) {
-	if v.state.PendingCount == 0 {
-		return edits, nil
-	}
-	pending, err := v.loadPending(key)
-	for _, offer := range pending.Offers {
+// addPendingRevocations adds to edits what the key edits among pending take away.
+func (v view) addPendingRevocations(edits keyEdits, pending []Offer) keyEdits {
+	for _, offer := range pending {
 		deferred, isKeyEdit := offer.Key.ParseKeyEdit()
 		index, hasRow := slices.BinarySearchFunc(edits, deferred.Version, func(edit *keyEdit, version object.Version) int { return edit.Version.Compare(version) })
 		isMerged := hasRow && edits[index].getEditedRegisters() != 0 // See mergeInheritedRegisters.
@@ -141,7 +134,7 @@ func (v view) addPendingRevocations(key object.Key, edits keyEdits) (keyEdits, e
 			edits = slices.Insert(edits, index, &keyEdit{KeyEdit: deferred, record: object.Record{Content: object.Content{MD5: offer.Record.Content.MD5}, ACL: offer.Record.ACL}, isPending: true})
 		}
 	}
-	return edits, err
+	return edits
 }
 
 // fallsBeneathPending reports whether a removal would uncover a version beneath a pending one, which did not exist when the unit was read.

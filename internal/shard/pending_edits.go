@@ -6,7 +6,8 @@ import (
 	"github.com/epochstore/epochstore/internal/object"
 )
 
-// deriveKeyEdits gives record, a version of the object of p, the metadata that settleKey will derive once every offer of p has merged. It stores nothing.
+// deriveKeyEdits gives record, a version of the object of p, the metadata that settleKey will derive once every offer of p has merged.
+// Those are its pending offers. It stores nothing.
 func (p *unitPlan) deriveKeyEdits(source view, record *object.Record) error {
 	key, position := p.offers[0].Key.GetObjectKey(), record.GetPosition()
 	edits, snapshots, err := p.listMergedKeyEdits(source, key)
@@ -19,7 +20,7 @@ func (p *unitPlan) deriveKeyEdits(source view, record *object.Record) error {
 			removals[offer.Key] = p.merged[index].Content.Version
 		}
 	}
-	history, err := source.loadHistory(key, edits, removals)
+	history, err := source.loadHistory(key, edits, removals, p.offers)
 	if err != nil {
 		return err
 	}

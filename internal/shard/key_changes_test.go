@@ -117,8 +117,8 @@ func (r *testReplica) requireSettled() {
 
 // requireEqualEffects fails if the shared keyEditCache of a unit changes the effect of one of the offers of merge.
 func (r *testReplica) requireEqualEffects(merge *Merge) {
-	plan, err := merge.evaluateOffers(r.Shard, r.getView(), slices.Clone(merge.Offers))
-	require.NoError(r.t, err)
+	plan := new(unitPlan)
+	require.NoError(r.t, merge.evaluateOffers(r.Shard, r.getView(), plan, slices.Clone(merge.Offers)))
 	for index, offer := range merge.Offers {
 		expected, _, err := merge.evaluateOffer(r.getView(), r.HoldsEpoch(), new(recordRow), &offer)
 		if require.NoError(r.t, err); !reflect.DeepEqual(plan.effects[index], expected) {

@@ -79,7 +79,7 @@ func findReplacedNullVersion(stable object.Version, local *object.Record, offer 
 }
 
 // evaluateHistory reports whether recordHistory needs a log write for offer, even if that changes no register of local.
-// If the object has key edits, it also returns merged with the versions that they will give it, unless a higher version arrives.
+// If key edits may reach merged, it also returns a copy with the versions that they will give it, unless a higher version arrives.
 func (v view) evaluateHistory(local *object.Record, offer *Offer, merged *object.Record) (isChanged bool, shown *object.Record, err error) {
 	_, isChanged = findReplacedNullVersion(v.state.Stable, local, offer)
 	if isUnsettled, err := v.isUnsettled(offer.Key); err != nil || !isUnsettled || !offer.Key.IsObjectOrVersion() {
@@ -97,9 +97,11 @@ func (v view) evaluateHistory(local *object.Record, offer *Offer, merged *object
 	}
 	position := merged.GetPosition()
 	hiddenSince, err := cache.findHiddenSince(v, position)
-	shown = new(*merged)
 	for _, edit := range edits {
 		if !edit.IsStoredAt(position) && hiddenSince.After(edit.Version) {
+			if shown == nil {
+				shown = new(*merged)
+			}
 			shown.SetVersions(edit.selectRegistersForContent(&merged.Content, position)&edit.record.FindNewerRegisters(shown), edit.Version)
 		}
 	}

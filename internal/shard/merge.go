@@ -183,7 +183,9 @@ func findSuperseded(offered, merged *object.Record) object.Registers {
 // applied state. A record only moves forward, so a register that it does not report as
 // changed is settled for good, even on a replica that lags.
 func (s *Shard) EvaluateOffer(merge *Merge, offer *Offer) (OfferEffect, error) {
-	effect, _, err := merge.evaluateOffer(s.getView(), s.HoldsEpoch(), new(recordRow), offer)
+	buffers := evaluationPool.Get().(*evaluationBuffers)
+	defer evaluationPool.Put(buffers)
+	effect, _, err := merge.evaluateOffer(buffers.openView(s), s.HoldsEpoch(), &buffers.row, offer)
 	return OfferEffect{Outcome: effect.Outcome, Changed: effect.Changed}, err
 }
 
@@ -199,7 +201,10 @@ func (m *Merge) apply(tx *transaction) (any, error) {
 	tx.state.observeEpochAndRevision(m.Epoch, m.Revision)
 	tx.hold = holdRule{epoch: m.HoldEpoch, skipsMarkers: m.IsCompleteCopy, isRestore: m.IsRestore, peerBacklogStarts: m.BacklogStarts}
 	tx.mergeTime = m.ReceivedAt
-	defer func() { tx.mergeTime, tx.rowsBeforeMerge = 0, nil }()
+	defer func() {
+		tx.mergeTime = 0
+		clear(tx.buffers.rowsBeforeMerge)
+	}()
 	outcomes := make([]Outcome, len(m.Offers))
 	for index, units := 0, m.Units; index < len(m.Offers); {
 		tx.buffers.keyChanges.reset()
@@ -254,13 +259,18 @@ func (m *Merge) mergeOffer(tx *transaction, offer *Offer, body rowstore.Body) (O
 	// can be newer than Merge.Epoch. Versions issued here must exceed it.
 	tx.state.observeEpochAndRevision(offer.Record.GetLatestVersion().Epoch, 0)
 
-	content := &offer.Record.Content
 	row, source := &tx.buffers.row, tx.getView()
 	source.editCache = &tx.buffers.editCache
 	effect, merged, err := m.evaluateOffer(source, tx.holdsEpoch(), row, offer)
 	if err != nil || effect.Changed == 0 {
 		return effect.Outcome, err
 	}
+	return m.storeMerged(tx, offer, body, row, effect, &merged)
+}
+
+// storeMerged completes mergeOffer, given the results of evaluateOffer for the present state. effect.Changed must not be empty.
+func (m *Merge) storeMerged(tx *transaction, offer *Offer, body rowstore.Body, row *recordRow, effect OfferEffect, merged *object.Record) (Outcome, error) {
+	content := &offer.Record.Content
 	if !m.IsLegacy && merged.Content.Deleted {
 		if wouldRegress, err := tx.wouldRegress(row, offer); wouldRegress || err != nil {
 			return OutcomeNeedContent, err
@@ -280,12 +290,12 @@ func (m *Merge) mergeOffer(tx *transaction, offer *Offer, body rowstore.Body) (O
 		return 0, err
 	}
 	if !m.IsLegacy {
-		if err := tx.retainOverwritten(row, cmp.Or(effect.shown, &merged)); err != nil {
+		if err := tx.retainOverwritten(row, cmp.Or(effect.shown, merged)); err != nil {
 			return 0, err
 		}
 	}
 	if m.HasUnits {
-		if err := tx.recordDate(offer.Key, &merged); err != nil {
+		if err := tx.recordDate(offer.Key, merged); err != nil {
 			return 0, err
 		}
 	}
@@ -294,12 +304,12 @@ func (m *Merge) mergeOffer(tx *transaction, offer *Offer, body rowstore.Body) (O
 			return 0, err
 		}
 	}
-	tx.buffers.keyChanges.recordChange(row, &merged)
-	tx.buffers.editCache.recordMerge(offer.Key, &merged)
+	tx.buffers.keyChanges.recordChange(row, merged)
+	tx.buffers.editCache.recordMerge(offer.Key, merged)
 	if err := tx.recordShownState(row); err != nil {
 		return 0, err
 	}
-	if err := tx.replaceRecord(row, &merged, body); err != nil {
+	if err := tx.replaceRecord(row, merged, body); err != nil {
 		return 0, err
 	}
 	return effect.Outcome, tx.endCompletedUpload(offer.Key, content, nil)
@@ -307,7 +317,7 @@ func (m *Merge) mergeOffer(tx *transaction, offer *Offer, body rowstore.Body) (O
 
 // recordShownState gives loadRowBeforeMerge the stored state of row, from which mergeRecords has removed the derived edits that readers saw.
 func (tx *transaction) recordShownState(row *recordRow) error {
-	if tx.mergeTime == 0 || !tx.state.mayHaveSentinels() || !row.key.IsObjectOrVersion() || !row.Record.IsVisible() {
+	if tx.mergeTime == 0 || !tx.state.mayHaveSentinels() || !row.storesDerivedEdits || !row.key.IsObjectOrVersion() || !row.Record.IsVisible() {
 		return nil
 	}
 	var shown recordRow

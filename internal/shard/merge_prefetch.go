@@ -10,10 +10,12 @@ import (
 
 //msgp:ignore evaluationBuffers
 
-// evaluationBuffers is the memory with which a leader evaluates one offer.
+// evaluationBuffers is the memory with which a leader evaluates one offer or unit.
 type evaluationBuffers struct {
-	row  recordRow
-	rows rowstore.BufferedReader
+	row       recordRow
+	plan      unitPlan
+	editCache keyEditCache
+	rows      rowstore.BufferedReader
 }
 
 var evaluationPool = sync.Pool{New: func() any { return new(evaluationBuffers) }}
@@ -22,6 +24,7 @@ var evaluationPool = sync.Pool{New: func() any { return new(evaluationBuffers) }
 func (b *evaluationBuffers) openView(s *Shard) view {
 	source := s.getView()
 	b.rows.Table, source.rows = s.table.Load(), &b.rows
+	b.editCache, source.editCache = keyEditCache{}, &b.editCache
 	return source
 }
 

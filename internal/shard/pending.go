@@ -241,7 +241,8 @@ func (s *Shard) evaluatePendingOffers(source cursorSource, offers []Offer) (*uni
 	if len(offers) == 0 {
 		return nil, nil
 	}
-	plan, err := (&Merge{HasUnits: true}).evaluateOffers(s, source.view, offers)
+	plan := new(unitPlan)
+	err := (&Merge{HasUnits: true}).evaluateOffers(s, source.view, plan, offers)
 	if err == nil {
 		err = plan.findCurrentVersions(s, source)
 	}

@@ -26,11 +26,12 @@ type recordRow struct {
 	exists bool
 
 	// The content in the table. Record differs while a prefix tombstone awaits its sweep.
-	storedVersion object.Version
-	storedParts   []object.Part
-	storedUsage   BucketUsage
-	storedDigest  Digest
-	body          rowstore.Body
+	storedVersion      object.Version
+	storedParts        []object.Part
+	storedUsage        BucketUsage
+	storedDigest       Digest
+	storesDerivedEdits bool
+	body               rowstore.Body
 }
 
 // load replaces r by the row of key, and reuses the memory of the previous row. It merges
@@ -61,7 +62,7 @@ func (r *recordRow) loadStored(reader rowReader, key object.Key) error {
 	} else {
 		r.storedRecord, r.storedUsage, r.storedDigest = storedRecord{}, BucketUsage{}, Digest{}
 	}
-	r.storedVersion, r.storedParts = r.Record.Content.Version, r.Record.Content.Parts
+	r.storedVersion, r.storedParts, r.storesDerivedEdits = r.Record.Content.Version, r.Record.Content.Parts, r.Record.Underived != nil
 	return err
 }
 

@@ -148,7 +148,7 @@ type rowBeforeMerge struct {
 // loadRowBeforeMerge returns the state of row that readers could see. A merge
 // stores a version without its key edits, and then derives them again.
 func (tx *transaction) loadRowBeforeMerge(row *recordRow) rowBeforeMerge {
-	before, found := tx.rowsBeforeMerge[row.key]
+	before, found := tx.buffers.rowsBeforeMerge[row.key]
 	if found {
 		return before
 	}
@@ -160,10 +160,10 @@ func (tx *transaction) loadRowBeforeMerge(row *recordRow) rowBeforeMerge {
 		}
 	}
 	if tx.state.mayHaveSentinels() {
-		if tx.rowsBeforeMerge == nil {
-			tx.rowsBeforeMerge = map[object.Key]rowBeforeMerge{}
+		if tx.buffers.rowsBeforeMerge == nil {
+			tx.buffers.rowsBeforeMerge = map[object.Key]rowBeforeMerge{}
 		}
-		tx.rowsBeforeMerge[row.key] = before
+		tx.buffers.rowsBeforeMerge[row.key] = before
 	}
 	return before
 }
@@ -275,9 +275,9 @@ func (tx *transaction) recordRemovedVersion(row *recordRow) error {
 		replaced.addHashes(hashes.subtractState(hashState(&successor.Record)))
 	}
 	replaced.Time, tx.state.LastReplacementTime = tx.mergeTime, tx.mergeTime
-	if seen, found := tx.rowsBeforeMerge[successor.key]; found {
+	if seen, found := tx.buffers.rowsBeforeMerge[successor.key]; found {
 		seen.replaced = replaced
-		tx.rowsBeforeMerge[successor.key] = seen
+		tx.buffers.rowsBeforeMerge[successor.key] = seen
 	}
 	tx.storeReplacedState(&successor, replaced)
 	return nil

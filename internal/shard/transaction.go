@@ -28,21 +28,22 @@ type transaction struct {
 	hold            holdRule               // Of the current command.
 	changedSessions []topology.NodeID
 	packs           packCounters
-	mergeTime       int64                         // Merge.ReceivedAt of the current Merge; zero for other commands.
-	rowsBeforeMerge map[object.Key]rowBeforeMerge // Of the current Merge. See loadRowBeforeMerge.
+	mergeTime       int64 // Merge.ReceivedAt of the current Merge; zero for other commands.
 }
 
 // buffers are reused from one command to the next, because a batch copies what it is given.
 type buffers struct {
-	key, value  []byte
-	commands    commandDecoder
-	row         recordRow
-	replacement storedRecord
-	comparison  []byte
-	versions    versionCache
-	usage       usageChanges
-	keyChanges  keyChanges   // Of the unit that is being merged.
-	editCache   keyEditCache // Of that unit.
+	key, value      []byte
+	commands        commandDecoder
+	row             recordRow
+	replacement     storedRecord
+	comparison      []byte
+	versions        versionCache
+	usage           usageChanges
+	keyChanges      keyChanges                    // Of the unit that is being merged.
+	editCache       keyEditCache                  // Of that unit.
+	plan            unitPlan                      // Of that unit.
+	rowsBeforeMerge map[object.Key]rowBeforeMerge // Of the current Merge. See loadRowBeforeMerge.
 	// The last pages of the queues.
 	dirtyPage, tombstonePage queuePage
 }

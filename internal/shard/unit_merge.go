@@ -18,21 +18,34 @@ type unitPlan struct {
 	offers    []Offer
 	effects   []OfferEffect
 	merged    []object.Record
+	rows      []recordRow   // Each shares memory with its element of merged.
 	present   recordRow     // The version that is current before the merge.
 	current   object.Record // The one that is current once every offer has merged; zero if there is none.
 	unoffered object.Record // The highest stored version that is not offered; zero if there is none.
 }
 
-// evaluateOffers returns a plan in which each offer has the effect that it would have alone.
-func (m *Merge) evaluateOffers(s *Shard, source view, offers []Offer) (plan *unitPlan, err error) {
-	plan = &unitPlan{offers: offers, effects: make([]OfferEffect, len(offers)), merged: make([]object.Record, len(offers))}
+// maxReusedPlanLength bounds the memory that a unitPlan keeps for the next unit.
+const maxReusedPlanLength = 160
+
+// reset makes p an empty plan for offers, with the memory of its previous records.
+func (p *unitPlan) reset(offers []Offer) {
+	if cap(p.rows) > maxReusedPlanLength {
+		p.merged, p.rows = nil, nil
+	}
+	count := len(offers)
+	*p = unitPlan{offers: offers, effects: make([]OfferEffect, count), merged: slices.Grow(p.merged[:0], count)[:count], rows: slices.Grow(p.rows[:0], count)[:count]}
+}
+
+// evaluateOffers makes plan one in which each offer has the effect that it would have alone.
+func (m *Merge) evaluateOffers(s *Shard, source view, plan *unitPlan, offers []Offer) (err error) {
+	plan.reset(offers)
 	if source.editCache == nil {
 		source.editCache = new(newKeyEditCache(offers))
 	}
 	for index := 0; index < len(offers) && err == nil; index++ {
-		plan.effects[index], plan.merged[index], err = m.evaluateOffer(source, s.ownsEpoch(source.state.Version.Epoch), new(recordRow), &offers[index])
+		plan.effects[index], plan.merged[index], err = m.evaluateOffer(source, s.ownsEpoch(source.state.Version.Epoch), &plan.rows[index], &offers[index])
 	}
-	return plan, err
+	return err
 }
 
 // findCurrentVersions sets present, current and unoffered. The plan must have an offer.
@@ -106,9 +119,9 @@ func (v view) mayHavePending(key object.Key) (bool, error) {
 	return found, err
 }
 
-// planUnit decides which offers of unit merge now.
-func (m *Merge) planUnit(s *Shard, source cursorSource, unit Unit) ([]OfferEffect, error) {
-	plan, err := m.evaluateOffers(s, source.view, m.Offers[unit.Start:unit.End])
+// planUnit decides which offers of unit merge now. It replaces plan, and returns its effects.
+func (m *Merge) planUnit(s *Shard, source cursorSource, plan *unitPlan, unit Unit) ([]OfferEffect, error) {
+	err := m.evaluateOffers(s, source.view, plan, m.Offers[unit.Start:unit.End])
 	if err != nil {
 		return nil, err
 	}
@@ -300,8 +313,13 @@ func (s *Shard) EvaluateUnit(merge *Merge, unit Unit) (effects []OfferEffect, ne
 		return nil, false, err
 	}
 	defer release()
-	if effects, err = merge.planUnit(s, source, unit); err != nil {
+	buffers := evaluationPool.Get().(*evaluationBuffers)
+	defer evaluationPool.Put(buffers)
+	if effects, err = merge.planUnit(s, source, &buffers.plan, unit); err != nil {
 		return nil, false, err
+	}
+	for index := range effects {
+		effects[index].shown = nil // It may share the memory of the plan.
 	}
 	pending, err := merge.planPending(source.view, unit, effects)
 	needsWrite = pending != nil || slices.ContainsFunc(effects, func(effect OfferEffect) bool { return effect.Changed != 0 })
@@ -323,7 +341,8 @@ func (m *Merge) mergeUnit(tx *transaction, unit Unit, outcomes []Outcome) error 
 	}
 	source := tx.getCursorSource()
 	tx.buffers.editCache, source.editCache = newKeyEditCache(offers), &tx.buffers.editCache
-	effects, err := m.planUnit(tx.Shard, source, unit)
+	plan := &tx.buffers.plan
+	effects, err := m.planUnit(tx.Shard, source, plan, unit)
 	if len(effects) == 0 {
 		return err
 	}
@@ -338,6 +357,7 @@ func (m *Merge) mergeUnit(tx *transaction, unit Unit, outcomes []Outcome) error 
 	areIndependent := !slices.ContainsFunc(offers, func(offer Offer) bool { // No offer then changes how another one is evaluated.
 		return !offer.Key.IsVersion() || offer.Record.GetLatestVersion().Epoch > tx.state.Version.Epoch
 	})
+	keepsEffects := areIndependent && plan.onlyAddsOrEditsVersions()
 	for _, isVersion := range [...]bool{false, true} { // Key edits come first.
 		for index := range offers {
 			switch {
@@ -349,6 +369,10 @@ func (m *Merge) mergeUnit(tx *transaction, unit Unit, outcomes []Outcome) error 
 				}
 			case effects[index].Changed == 0 && areIndependent:
 				outcomes[index] = effects[index].Outcome
+			case keepsEffects && effects[index].shown == nil:
+				if outcomes[index], err = m.storeMerged(tx, &offers[index], bodies[index], &plan.rows[index], effects[index], &plan.merged[index]); err != nil {
+					return err
+				}
 			default:
 				if outcomes[index], err = m.mergeOffer(tx, &offers[index], bodies[index]); err != nil {
 					return err
@@ -366,6 +390,19 @@ func (m *Merge) mergeUnit(tx *transaction, unit Unit, outcomes []Outcome) error 
 		return err
 	}
 	return tx.storeCeiling(ceiling)
+}
+
+// onlyAddsOrEditsVersions reports true if the merge of an offer writes the row of no other, and uncovers no version for a key edit. The offers must be named versions.
+func (p *unitPlan) onlyAddsOrEditsVersions() bool {
+	positions := make([]object.VersionID, 0, 8)
+	for index := range p.merged {
+		if !p.merged[index].IsVisible() {
+			return false
+		}
+		positions = append(positions, p.merged[index].GetPosition())
+	}
+	slices.SortFunc(positions, object.VersionID.Compare)
+	return len(slices.Compact(positions)) == len(p.offers)
 }
 
 // mergeInheritedRegisters merges a deferred offer without its edited registers, if it is the key edit of a self-copy. The rest of

@@ -57,10 +57,18 @@ func (k Key) makeKey(namespace Namespace, name string) Key {
 func (k Key) GetObjectKey() Key {
 	name := k.Name
 	if namespace := k.GetNamespace(); namespace != NamespaceObjects && namespace != NamespacePrefixes {
-		name, _, _ = strings.Cut(name, nameTerminator)
-		name = strings.ReplaceAll(name, escapedZero, "\x00")
+		name = unescapeName(name)
 	}
 	return k.makeKey(NamespaceObjects, name)
+}
+
+// unescapeName returns the name of the object with which escaped begins.
+func unescapeName(escaped string) string {
+	if end := strings.IndexByte(escaped, 0); end >= 0 && strings.HasPrefix(escaped[end:], nameTerminator) {
+		return escaped[:end]
+	}
+	name, _, _ := strings.Cut(escaped, nameTerminator)
+	return strings.ReplaceAll(name, escapedZero, "\x00")
 }
 
 // MakePrefixKey returns the key of the tombstone for the objects whose names start with k.Name.

@@ -30,11 +30,16 @@ func (e Epoch) GetEndVersion() Version { return Version{Epoch: e, Sequence: math
 
 // Compare orders versions by epoch, then by sequence.
 func (v Version) Compare(other Version) int {
-	return cmp.Or(cmp.Compare(v.Epoch, other.Epoch), cmp.Compare(v.Sequence, other.Sequence))
+	if v.Epoch != other.Epoch {
+		return cmp.Compare(v.Epoch, other.Epoch)
+	}
+	return cmp.Compare(v.Sequence, other.Sequence)
 }
 
 // After reports whether v is strictly higher than other.
-func (v Version) After(other Version) bool { return v.Compare(other) > 0 }
+func (v Version) After(other Version) bool {
+	return v.Epoch > other.Epoch || v.Epoch == other.Epoch && v.Sequence > other.Sequence
+}
 
 // GetPrevious returns the highest version below v, or zero if v is zero.
 func (v Version) GetPrevious() Version {

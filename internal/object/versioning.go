@@ -194,7 +194,8 @@ func (k Key) MakeKeyEditKey(base Version) Key {
 }
 
 func (k Key) makeVersionedKey(namespace Namespace, id VersionID) Key {
-	return k.makeKey(namespace, escapeName(k.Name)+nameTerminator+hex.EncodeToString(id.appendInverted(make([]byte, 0, 2*versionSize))))
+	digits := hex.AppendEncode(make([]byte, 0, 2*versionTextLength), id.appendInverted(make([]byte, 0, 2*versionSize)))
+	return k.makeKey(namespace, escapeName(k.Name)+nameTerminator+string(digits))
 }
 
 // GetVersion returns the version in a key of NamespaceVersions or NamespaceKeyEdits.
@@ -207,7 +208,7 @@ func (k Key) GetVersion() Version {
 // GetVersionID returns the ID in a key of NamespaceVersions.
 func (k Key) GetVersionID() VersionID {
 	_, digits, _ := strings.Cut(k.Name, nameTerminator)
-	encoded, err := hex.DecodeString(digits)
+	encoded, err := hex.AppendDecode(make([]byte, 0, 2*versionSize), []byte(digits))
 	if err != nil || !isPositionSize(len(encoded)) {
 		return VersionID{}
 	}

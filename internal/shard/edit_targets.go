@@ -17,8 +17,8 @@ type editTargets struct {
 	uploads []*object.Record
 }
 
-// loadEditTargets needs findCurrentVersions, and the effects of evaluateOffers.
-func (p *unitPlan) loadEditTargets(source view) (targets editTargets, err error) {
+// loadEditTargets needs the effects of evaluateOffers.
+func (p *unitPlan) loadEditTargets(s *Shard, source cursorSource) (targets editTargets, err error) {
 	var stored keyEdits
 	isUnsettled, err := source.isUnsettled(p.offers[0].Key)
 	if isUnsettled || err == nil && !source.state.hasSummaries() { // Replicas before release.VersionSettledKeys always scan.
@@ -32,7 +32,6 @@ func (p *unitPlan) loadEditTargets(source view) (targets editTargets, err error)
 			targets.uploads = append(targets.uploads, record)
 		}
 	}
-	addUpload(&p.unoffered)
 	for index := range p.offers {
 		key := p.offers[index].Key
 		switch edit, isKeyEdit := key.ParseKeyEdit(); {
@@ -47,6 +46,11 @@ func (p *unitPlan) loadEditTargets(source view) (targets editTargets, err error)
 		}
 	}
 	slices.SortFunc(targets.edits, object.Version.Compare)
+	if err == nil && len(targets.edits) > 0 && len(targets.missing) > 0 { // Otherwise no version waits, whatever the uploads.
+		var unoffered object.Record
+		unoffered, err = p.findHighestUnoffered(s, source, new(object.Record))
+		addUpload(&unoffered)
+	}
 	return targets, err
 }
 

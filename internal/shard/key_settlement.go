@@ -58,17 +58,27 @@ func (s *Shard) HasManyKeyEdits(merge *Merge) (bool, error) {
 		if unit.Start == unit.End {
 			continue
 		}
-		var edits keyEdits
-		key := merge.Offers[unit.Start].Key
-		isUnsettled, err := source.isUnsettled(key)
-		if isUnsettled {
-			edits, err = source.scanFirstKeyEdits(key.GetObjectKey(), manyKeyEdits)
-		}
-		if err != nil || len(edits) == manyKeyEdits {
-			return err == nil, err
+		if hasMany, err := source.hasManyKeyEdits(merge.Offers[unit.Start].Key.GetObjectKey()); hasMany || err != nil {
+			return hasMany, err
 		}
 	}
 	return false, nil
+}
+
+func (v view) hasManyKeyEdits(key object.Key) (bool, error) {
+	if !v.state.mayHaveSentinels() {
+		return false, nil
+	}
+	if v.state.hasSummaries() { // The count includes snapshots, so it is only a bound.
+		if edits, err := loadKeyEditIndex(v.rows, makeKeyEditIndexKey(key)); err != nil || edits.rowCount < manyKeyEdits {
+			return false, err
+		}
+	}
+	if isUnsettled, err := v.isUnsettled(key); !isUnsettled {
+		return false, err
+	}
+	edits, err := v.scanFirstKeyEdits(key, manyKeyEdits)
+	return len(edits) == manyKeyEdits && err == nil, err
 }
 
 // storeMetadata replaces the record of key by one with the same body, and does not mark it dirty.

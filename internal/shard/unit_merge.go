@@ -15,13 +15,12 @@ import (
 
 // unitPlan is the effect that a unit would have. Its slices have one element per offer.
 type unitPlan struct {
-	offers    []Offer
-	effects   []OfferEffect
-	merged    []object.Record
-	rows      []recordRow   // Each shares memory with its element of merged.
-	present   recordRow     // The version that is current before the merge.
-	current   object.Record // The one that is current once every offer has merged; zero if there is none.
-	unoffered object.Record // The highest stored version that is not offered; zero if there is none.
+	offers  []Offer
+	effects []OfferEffect
+	merged  []object.Record
+	rows    []recordRow   // Each shares memory with its element of merged.
+	present recordRow     // The version that is current before the merge.
+	current object.Record // The one that is current once every offer has merged; zero if there is none.
 }
 
 // maxReusedPlanLength bounds the memory that a unitPlan keeps for the next unit.
@@ -48,29 +47,51 @@ func (m *Merge) evaluateOffers(s *Shard, source view, plan *unitPlan, offers []O
 	return err
 }
 
-// findCurrentVersions sets present, current and unoffered. The plan must have an offer.
+// findCurrentVersions sets present and current. The plan must have an offer.
 func (p *unitPlan) findCurrentVersions(s *Shard, source cursorSource) error {
-	key, isOffered := p.offers[0].Key.GetObjectKey(), map[object.Key]bool{}
+	key, isNullOffered := p.offers[0].Key.GetObjectKey(), false
 	for index := range p.offers {
-		isOffered[p.offers[index].Key] = true
+		isNullOffered = isNullOffered || p.offers[index].Key == key
 		p.raiseCurrent(&p.merged[index])
 	}
-	if !isOffered[key] {
+	if !isNullOffered {
 		var null recordRow
 		if err := null.load(source.view, key); err != nil {
 			return err
 		}
 		p.raiseCurrent(&null.Record)
 	}
-	err := s.scanNamedVersions(source, key, func(record *object.Record) bool {
-		if isOffered[key.MakeVersionKey(record.GetVersionID())] {
-			return true
-		}
-		p.raiseCurrent(record)
-		p.unoffered = *record
-		return false
-	})
+	unoffered, err := p.findHighestUnoffered(s, source, &p.current)
+	p.raiseCurrent(&unoffered)
 	return cmp.Or(err, s.loadCurrentVersion(source, &p.present, key))
+}
+
+// findHighestUnoffered returns the highest stored named version above lowerBound that is not offered, or zero.
+func (p *unitPlan) findHighestUnoffered(s *Shard, source cursorSource, lowerBound *object.Record) (unoffered object.Record, err error) {
+	var isOffered map[object.VersionID]bool
+	err = s.scanNamedVersions(source, p.offers[0].Key.GetObjectKey(), func(record *object.Record) bool {
+		if !isAbove(record, lowerBound) {
+			return false
+		}
+		if isOffered == nil {
+			isOffered = p.collectOfferedVersions()
+		}
+		if !isOffered[record.GetVersionID()] {
+			unoffered = *record
+		}
+		return !unoffered.IsVisible()
+	})
+	return unoffered, err
+}
+
+func (p *unitPlan) collectOfferedVersions() map[object.VersionID]bool {
+	isOffered := map[object.VersionID]bool{}
+	for index := range p.offers {
+		if key := p.offers[index].Key; key.IsVersion() {
+			isOffered[key.GetVersionID()] = true
+		}
+	}
+	return isOffered
 }
 
 func (p *unitPlan) raiseCurrent(record *object.Record) {
@@ -139,7 +160,7 @@ func (m *Merge) planUnit(s *Shard, source cursorSource, plan *unitPlan, unit Uni
 	}
 	var targets editTargets
 	if missing >= 0 || unit.Floor != (object.Key{}) {
-		if targets, err = plan.loadEditTargets(source.view); err != nil {
+		if targets, err = plan.loadEditTargets(s, source); err != nil {
 			return nil, err
 		}
 	}

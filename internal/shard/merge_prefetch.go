@@ -87,7 +87,15 @@ func (s *Shard) prefetchWrittenRecords(commands []multiraft.Command) error {
 		if err != nil {
 			return err
 		}
-		rowKeys = append(rowKeys, makeRecordKey(command.(*Write).Key))
+		rowKeys = command.(*Write).appendRowKeys(rowKeys)
 	}
 	return s.table.Load().Prefetch(rowKeys)
+}
+
+// appendRowKeys appends the keys of the rows that w reads first.
+func (w *Write) appendRowKeys(rowKeys [][]byte) [][]byte {
+	if rowKeys = append(rowKeys, makeRecordKey(w.Key)); w.Versioning != VersioningOff {
+		rowKeys = append(rowKeys, makeSummaryKey(w.Key))
+	}
+	return rowKeys
 }

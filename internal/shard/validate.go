@@ -27,8 +27,8 @@ func ValidateCommand(data []byte, version release.ClusterVersion) error {
 // the command's replication, and the apply loop, in which all writes of the shard wait, finds it in the page cache.
 func (s *Shard) PrepareCommand(data []byte, version release.ClusterVersion) error {
 	return validateCommand(data, version, func(write *Write) {
-		if s.table.Load().StartRead(makeRecordKey(write.Key)); write.Versioning != VersioningOff {
-			s.table.Load().StartRead(makeSummaryKey(write.Key))
+		for _, rowKey := range write.appendRowKeys(make([][]byte, 0, 2)) {
+			s.table.Load().StartRead(rowKey)
 		}
 	})
 }

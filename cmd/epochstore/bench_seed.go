@@ -18,10 +18,12 @@ func newBenchSeedCommand() *cobra.Command {
 		Short: "Write a benchmark's old objects into the index of a stopped node",
 		Long: `"bench failback --old-objects" passes the fault "seed-archive BUCKET_ID OWNER_ID OBJECT_COUNT"
 to its --fault-command, which must run this command for every node of both clusters.
+For the fault "seed-versioned-archive", it must add --versioned.
 It refuses a node that has ever stored an object.`,
 		Args: cobra.ExactArgs(4),
 	}
 	loadConfig := addConfigFlag(command)
+	isVersioned := command.Flags().Bool("versioned", false, "write each object as a version with an ID")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		id, err := topology.ParseNodeID(arguments[0])
 		if err != nil {
@@ -31,6 +33,7 @@ It refuses a node that has ever stored an object.`,
 		if err != nil {
 			return err
 		}
+		objects.IsVersioned = *isVersioned
 		file, err := loadConfig()
 		if err != nil {
 			return err

@@ -25,26 +25,64 @@ type Seed struct {
 	LastSequence uint64
 	// Runs each yield records by name, in ascending order.
 	Runs []iter.Seq2[string, *object.Record]
+	// IsVersioned makes each record the only version of its object, with a version ID. Each run is then read twice.
+	IsVersioned bool
 
 	digest Digest // Of the records that WriteRuns has written.
 }
 
 // EstimateRowCount implements rowstore.Seed.
-func (s *Seed) EstimateRowCount() int64 { return s.RecordCount }
+func (s *Seed) EstimateRowCount() int64 {
+	if s.IsVersioned {
+		return 2 * s.RecordCount
+	}
+	return s.RecordCount
+}
 
 // WriteRuns implements rowstore.Seed.
 func (s *Seed) WriteRuns(addRow func(key, value []byte) error, endRun func() error) error {
-	var rowKey, value []byte
-	var stored storedRecord
 	for _, run := range s.Runs {
-		for name, record := range run {
-			stored.Record, s.digest = *record, s.digest.Add(digestRecord(object.Key{Bucket: s.Bucket, Name: name}, record))
-			rowKey, value = appendObjectKey(rowKey[:0], prefixRecord, object.Key{Bucket: s.Bucket, Name: name}), codec.Append(value[:0], &stored)
-			if err := addRow(rowKey, value); err != nil {
+		if s.IsVersioned { // The summaries precede the records.
+			if err := s.writeSummaries(run, addRow); err != nil {
 				return err
 			}
 		}
+		if err := s.writeRecords(run, addRow); err != nil {
+			return err
+		}
 		if err := endRun(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Seed) writeSummaries(run iter.Seq2[string, *object.Record], addRow func(key, value []byte) error) error {
+	var value []byte
+	for name, record := range run {
+		var summary versionSummary
+		summary.countNewRow(record.GetPosition())
+		summary.recordWrite(record.GetPosition(), record)
+		value = summary.appendEncoding(value[:0])
+		if err := addRow(makeSummaryKey(object.Key{Bucket: s.Bucket, Name: name}), value); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Seed) writeRecords(run iter.Seq2[string, *object.Record], addRow func(key, value []byte) error) error {
+	var rowKey, value []byte
+	var stored storedRecord
+	for name, record := range run {
+		key := object.Key{Bucket: s.Bucket, Name: name}
+		if stored.Record = *record; s.IsVersioned {
+			stored.Record.Content.Flags |= object.ContentHasVersionID
+			key = key.MakeVersionKey(record.GetPosition())
+		}
+		s.digest = s.digest.Add(digestRecord(key, &stored.Record))
+		rowKey, value = appendObjectKey(rowKey[:0], prefixRecord, key), codec.Append(value[:0], &stored)
+		if err := addRow(rowKey, value); err != nil {
 			return err
 		}
 	}
@@ -70,7 +108,9 @@ func (s *Seed) EditRows(values map[string][]byte) error {
 	if stored.observeEpochAndRevision(SeedEpoch, 0); s.Cluster == topology.GetOwner(SeedEpoch) {
 		stored.Version.Sequence = s.LastSequence
 	}
-	stored.UsageCountedBelow = objectRowsEnd
+	if stored.UsageCountedBelow = objectRowsEnd; s.IsVersioned {
+		stored.VersionsSummarizedBelow = versionRowsEnd
+	}
 	if len(stored.DigestedBelow) > 0 {
 		stored.Digest = s.digest
 	}

@@ -43,11 +43,22 @@ type Archive struct {
 	Bucket      object.BucketID
 	Owner       object.UserID
 	ObjectCount uint64
+	IsVersioned bool // Each object is one version with an ID, and otherwise a null version.
 }
 
-// FormatArguments returns the words that ParseArguments accepts.
-func (a Archive) FormatArguments() []string {
-	return []string{fmt.Sprint(uint64(a.Bucket)), string(a.Owner), fmt.Sprint(a.ObjectCount)}
+// The faults that seed an archive without and with IsVersioned.
+const (
+	SeedFault          = "seed-archive"
+	SeedVersionedFault = "seed-versioned-archive"
+)
+
+// FormatFault returns the fault that seeds the archive: its name, and then the words that ParseArguments accepts.
+func (a Archive) FormatFault() []string {
+	name := SeedFault
+	if a.IsVersioned {
+		name = SeedVersionedFault
+	}
+	return []string{name, fmt.Sprint(uint64(a.Bucket)), string(a.Owner), fmt.Sprint(a.ObjectCount)}
 }
 
 // ParseArguments returns the archive that a bucket ID, an owner's user ID and an object count describe.
@@ -99,7 +110,7 @@ func (a Archive) SeedNode(ctx context.Context, options node.Options) error {
 		return counts
 	})
 	return node.SeedReplicas(ctx, options, func(id topology.ShardID) rowstore.Seed {
-		seed := &shard.Seed{Cluster: options.ID.GetSite(), Bucket: a.Bucket, RecordCount: countRecords()[id], LastSequence: a.ObjectCount}
+		seed := &shard.Seed{Cluster: options.ID.GetSite(), Bucket: a.Bucket, RecordCount: countRecords()[id], LastSequence: a.ObjectCount, IsVersioned: a.IsVersioned}
 		for run := range len(runDivisors) - 1 {
 			seed.Runs = append(seed.Runs, a.generateRun(id, shardCount, runDivisors[run], runDivisors[run+1]))
 		}

@@ -16,6 +16,8 @@ type OldObjects struct {
 	OldObjectCount int `json:"old_objects,omitempty"`
 	// OldChangePercent of all writes upload over old objects, each a different one, in place of new keys.
 	OldChangePercent int `json:"old_change_percent,omitempty"`
+	// AreOldVersionsNull says that a versioned bucket got them before it had versioning.
+	AreOldVersionsNull bool `json:"old_null_versions,omitempty"`
 }
 
 func (o OldObjects) validate() error {
@@ -46,9 +48,9 @@ func (g *Generator) getKeyName(key uint32) string {
 	return workload.GetScatteredKeyName(partition.GetGlobalKey(key))
 }
 
-// seedOldObjects stops both clusters, writes objectCount objects of the empty bucket into their indexes, and starts them again.
-func (r *run) seedOldObjects(ctx context.Context, bucketName string, objectCount int) error {
-	r.printProgress("Writing %s old objects directly into the indexes of both clusters.", formatCount(objectCount))
+// seedOldObjects stops both clusters, writes the old objects of load for the empty bucket into their indexes, and starts them again.
+func (r *run) seedOldObjects(ctx context.Context, bucketName string, load Load) error {
+	r.printProgress("Writing %s old objects directly into the indexes of both clusters.", formatCount(load.OldObjectCount))
 	configuration, err := r.deployment.operator.DownloadCatalog(ctx)
 	if err != nil {
 		return err
@@ -60,10 +62,10 @@ func (r *run) seedOldObjects(ctx context.Context, bucketName string, objectCount
 	if _, err := r.deployment.operator.Compact(ctx); err != nil { // It flushes every replica.
 		return err
 	}
-	arguments := archive.Archive{Bucket: bucket.ID, Owner: bucket.Owner, ObjectCount: uint64(objectCount)}.FormatArguments()
+	objects := archive.Archive{Bucket: bucket.ID, Owner: bucket.Owner, ObjectCount: uint64(load.OldObjectCount), IsVersioned: load.IsVersioned && !load.AreOldVersionsNull}
 	primary, standby := r.primary.String(), r.primary.GetPeer().String()
 	for _, words := range [][]string{
-		{"stop-cluster", standby}, {"stop-cluster", primary}, append([]string{"seed-archive"}, arguments...),
+		{"stop-cluster", standby}, {"stop-cluster", primary}, objects.FormatFault(),
 		{"drop-caches", primary}, {"drop-caches", standby}, {"start-cluster", primary}, {"start-cluster", standby},
 	} {
 		if _, err := r.applyFault(ctx, words...); err != nil {

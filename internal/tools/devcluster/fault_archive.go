@@ -16,11 +16,18 @@ import (
 // concurrentSeedCount bounds the nodes whose indexes are open in this process.
 const concurrentSeedCount = 6
 
-func applySeedArchive(ctx context.Context, c *Cluster, arguments []string) error {
-	objects, err := archive.ParseArguments(arguments[0], arguments[1], arguments[2])
-	if err != nil {
-		return err
+func makeSeedFault(isVersioned bool) applyFunc {
+	return func(ctx context.Context, c *Cluster, arguments []string) error {
+		objects, err := archive.ParseArguments(arguments[0], arguments[1], arguments[2])
+		if err != nil {
+			return err
+		}
+		objects.IsVersioned = isVersioned
+		return c.seedArchive(ctx, objects)
 	}
+}
+
+func (c *Cluster) seedArchive(ctx context.Context, objects archive.Archive) error {
 	ids := c.ListNodes(topology.Clusters[:]...)
 	for _, id := range ids {
 		if c.getRunningProcess(id) != nil {

@@ -21,6 +21,9 @@ import (
 // listingConcurrency is the number of listings that ListFinalVersions runs at once.
 const listingConcurrency = 64
 
+// emptyETag is that of an old object. No upload of a Driver is empty, because its body identifies it.
+var emptyETag = fmt.Sprintf(`"%x"`, md5.Sum(nil))
+
 // EnableVersioning enables versioning of the bucket through the first node of cluster.
 func (d *Driver) EnableVersioning(cluster topology.Site) error {
 	current := exchange{driver: d, client: d.clients[cluster][0]}
@@ -43,7 +46,7 @@ type versionPage struct {
 }
 
 // ListFinalVersions lists the versions of every key that was ever written, on both clusters. Call it when ReadFinalState may be called.
-// With hasOldObjects it lists each key alone, and omits a null version beneath the others. Otherwise the names must be results of GetScatteredKeyName.
+// With hasOldObjects it lists each key alone, and omits an empty version beneath the others. Otherwise the names must be results of GetScatteredKeyName.
 func (d *Driver) ListFinalVersions(ctx context.Context, hasOldObjects bool) (*history.FinalVersions, error) {
 	keyCount := len(d.findWrittenRegisters())
 	keys := make(map[string]uint32, keyCount)
@@ -71,7 +74,7 @@ func (d *Driver) ListFinalVersions(ctx context.Context, hasOldObjects bool) (*hi
 		for _, prefix := range prefixes {
 			group.Go(func() error {
 				return d.listVersions(ctx, cluster, prefix, func(name string, version history.ObjectVersion) {
-					isOldObject := hasOldObjects && version.ID == "null" && !version.IsLatest
+					isOldObject := hasOldObjects && version.ETag == emptyETag && !version.IsLatest
 					if key, found := keys[name]; found && !isOldObject {
 						id, etag := history.HashVersionText([]byte(version.ID)), history.HashVersionText([]byte(version.ETag))
 						listed[key] = append(listed[key], history.ListedVersion{ID: id, ETag: etag, IsLatest: version.IsLatest})

@@ -117,6 +117,7 @@ func TestCheckCountersFindsAWrongSummary(t *testing.T) {
 		"date":      func(s *versionSummary) { s.latestDate = -1 },
 		"row count": func(s *versionSummary) { s.rowCount++ },
 		"recent":    func(s *versionSummary) { s.recent[0].latest.Sequence++ },
+		"gap":       func(s *versionSummary) { s.gap.high = s.highest },
 		"others":    func(s *versionSummary) { s.latestOfOthers = object.Version{} },
 	} {
 		replica := newTestReplica(t, topology.ClusterA)

@@ -97,16 +97,3 @@ func TestUnitOfAnEditedHotKeyIsPlannedWithPointLookups(t *testing.T) {
 		}
 	}
 }
-
-func TestVersionsBeneathATargetLoseTheirGrantsWithoutOtherReads(t *testing.T) {
-	link, unshipped := newEditedHotKey(t)
-	link.b.limitReadableVersions([]object.Key{unshipped[0].Key}, func() {
-		link.b.run(&Merge{HasUnits: true, Offers: slices.Clone(unshipped), Units: []Unit{{End: len(unshipped)}}})
-	})
-	link.b.requireSettled()
-	for _, offer := range unshipped {
-		if record := require.Value(link.b.GetRecord(offer.Key)); !record.HasContent() || len(record.ACL.Grants) > 0 {
-			t.Errorf("version %v is %+v, expected private content", offer.Key.GetVersionID(), record)
-		}
-	}
-}

@@ -75,6 +75,12 @@ func TestUnitTestsCatchDefectsOfVersioning(t *testing.T) {
 		"an edit misses a target beneath the version that it found": {patch{
 			"internal/shard/key_history.go", "!h.wasFoundRemoved(edit, stable)", "true",
 		}, "./test/keysearch", "TestSearch", "violates convergence"},
+		"a change beneath a target spares the self-copies": {patch{
+			"internal/shard/hidden_changes.go", " || edits.hasCopyAround(changes.positions)", "",
+		}, "./internal/shard", "TestRevocationBeneathATargetReachesTheSelfCopyOfItsVersion", "settleKey changes the record"},
+		"the index keeps a removed key edit": {patch{
+			"internal/shard/key_edit_index.go", "return tx.updateKeyEditIndex(&row, false)", "return nil",
+		}, "./internal/shard", "TestKeyEditIndexIsDeletedWithTheLastKeyEdit", "expected found false"},
 		"no fence after versioning is enabled": {patch{
 			"internal/gateway/versioning.go", "configuration.CatalogRevision-1", "0",
 		}, "./internal/gateway", "TestStaleNodeNeitherOverwritesNorHidesVersions", "expected"},

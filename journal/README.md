@@ -107,6 +107,7 @@ time, so its names and figures may be out of date. The [manual](../README.md#doc
 | [versioning](versioning.md) | Object versions as independent records |
 | [version-summaries](version-summaries.md) | Finding a key's current version with a point lookup |
 | [versioned-drain](versioned-drain.md) | Draining the hot keys of a versioned bucket |
+| [key-edit-index](key-edit-index.md) | Merging the units of edited keys |
 | [bucket-policies](bucket-policies.md) | Authorization with policies |
 | [lifecycle](lifecycle.md) | Expiry across a failover |
 | [bucket-usage](bucket-usage.md) | Counting each bucket's objects and bytes |

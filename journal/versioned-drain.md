@@ -60,5 +60,5 @@ by the leader, and twice by each replica. A key with key edits also needs two or
 The drain is not bound by CPU time. In a goroutine dump, the receiver's batches waited for the scheduler, which halves its speed while merges delay users' writes.
 The corrections drained at about 8,000 records a second, and the new keys at 40,000.
 
-On the old primary, a quarter of the CPU time merges the new primary's key edits, each of which reads its key's unstable history. An index of key edits in the summary would remove their iterators.
+On the old primary, a quarter of the CPU time merges the new primary's key edits, each of which reads its key's unstable history. [The index of key edits](key-edit-index.md) continues from here.
 [hist-08](bug-hist-08.md) and [fix25-03](bug-fix25-03.md) do not limit this workload: a hot key stops writing key edits at its first upload or delete in the new epoch, and no request names `null`.

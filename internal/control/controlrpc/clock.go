@@ -3,6 +3,7 @@ package controlrpc
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
@@ -10,10 +11,15 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-// clockSampleLifetime is how long ReadMajorityTime extrapolates from one round of calls.
-const clockSampleLifetime = 3 * time.Second
+const (
+	// clockSampleLifetime is how long ReadMajorityTime extrapolates from one round of calls.
+	clockSampleLifetime = 3 * time.Second
+	// maxQuorumSpread bounds how much a voter that ReadMajorityTime does not await could have narrowed its result.
+	maxQuorumSpread = time.Second
+)
 
 // MajorityTime bounds the present, whatever a minority of the control voters' wall clocks say.
+// One site's clocks move Earliest forward, and Latest back, by at most maxClockOffset.
 type MajorityTime struct {
 	Earliest time.Time // A majority has reached it. An age ends here.
 	Latest   time.Time // A majority has not passed it. An age starts here.
@@ -36,28 +42,47 @@ func (c *Client) ReadMajorityTime(ctx context.Context) (MajorityTime, error) {
 	if sample := c.clockSample.Load(); sample != nil && time.Since(sample.receivedAt) < clockSampleLifetime {
 		return sample.extrapolateTime(), nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
-	defer cancel()
-	voters := c.GetConfiguration().GetVoterSet()
-	times := make([]time.Time, len(voters.Nodes)) // Zero for a voter that does not answer.
-	CallNodes(voters.Nodes, func(voter topology.NodeID) (err error) {
-		times[slices.Index(voters.Nodes, voter)], err = transport.CallJSON[time.Time](ctx, c.transport, voter, transport.LaneControl, methodReadClock, struct{}{})
-		return err
-	})
-	var votes []time.Time // One for each vote of a voter that answered.
-	for index, voter := range voters.Nodes {
-		if !times[index].IsZero() {
-			votes = append(votes, slices.Repeat(times[index:index+1], voters.GetWeight(voter))...)
-		}
-	}
-	quorum := voters.GetQuorumSize()
+	votes, quorum := c.readVoterClocks(ctx)
 	if len(votes) < quorum {
 		return MajorityTime{}, control.ErrUnavailable
 	}
-	slices.SortFunc(votes, time.Time.Compare)
-	sample := clockSample{MajorityTime{Earliest: votes[len(votes)-quorum], Latest: votes[quorum-1], Median: c.CorrectWriteTime(ctx, c.now())}, time.Now()}
-	c.clockSample.Store(&sample)
-	return sample.MajorityTime, nil
+	now := MajorityTime{Earliest: votes[len(votes)-quorum], Latest: votes[quorum-1], Median: c.CorrectWriteTime(ctx, c.now())}
+	// Once the votes have left a lost site, one site has a majority of them. So the deployment's clock may widen the bounds.
+	if corrected := c.correctTime(now.Earliest); corrected.Before(now.Earliest) {
+		now.Earliest = corrected
+	}
+	if corrected := c.correctTime(now.Latest); corrected.After(now.Latest) {
+		now.Latest = corrected
+	}
+	c.clockSample.Store(&clockSample{now, time.Now()})
+	return now, nil
+}
+
+// readVoterClocks returns one reading for each vote of a voter that answers, in ascending order.
+// It awaits no further voter once a quorum is within maxQuorumSpread, because the median of all votes is then in that range.
+func (c *Client) readVoterClocks(ctx context.Context) (votes []time.Time, quorum int) {
+	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
+	defer cancel()
+	voters := c.GetConfiguration().GetVoterSet()
+	quorum = voters.GetQuorumSize()
+	var mutex sync.Mutex
+	CallNodes(voters.Nodes, func(voter topology.NodeID) error {
+		reading, err := transport.CallJSON[time.Time](ctx, c.transport, voter, transport.LaneControl, methodReadClock, struct{}{})
+		if err != nil {
+			return err
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		votes = append(votes, slices.Repeat([]time.Time{reading}, voters.GetWeight(voter))...)
+		slices.SortFunc(votes, time.Time.Compare)
+		for index := range len(votes) - quorum + 1 {
+			if votes[index+quorum-1].Sub(votes[index]) <= maxQuorumSpread {
+				cancel()
+			}
+		}
+		return nil
+	})
+	return votes, quorum
 }
 
 func (c *Client) handleReadClock(context.Context, topology.NodeID, struct{}) (time.Time, error) {

@@ -1,6 +1,6 @@
 # lock-02: a silent control voter delays the removal of a version by a second
 
-- Class: AVAILABILITY
+- Class: PROMISE
 - State: fixed
 - Found by: an independent test of object lock
 - Test: `TestRemovalOfAVersionAwaitsNoSilentVoter` (test/simulation)

@@ -85,13 +85,24 @@ func newBucketListCommand() *cobra.Command {
 
 func formatBuckets(buckets []operator.BucketDescription) string {
 	var text strings.Builder
-	text.WriteString("BUCKET\tOWNER\tCREATED\tCONSISTENCY\tDURABILITY\tFEED\n")
+	text.WriteString("BUCKET\tOWNER\tCREATED\tCONSISTENCY\tDURABILITY\tFEED\tOBJECT LOCK\tDEFAULT RETENTION\n")
 	for _, bucket := range buckets {
 		feed := "off"
 		if bucket.HasFeed {
 			feed = "on"
 		}
-		fmt.Fprintf(&text, "%s\t%s\t%s\t%s\t%s\t%s\n", bucket.Name, bucket.Owner, bucket.CreatedAt.Format(time.DateOnly), bucket.Consistency, bucket.Durability, feed)
+		fmt.Fprintf(&text, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", bucket.Name, bucket.Owner, bucket.CreatedAt.Format(time.DateOnly),
+			bucket.Consistency, bucket.Durability, feed, bucket.ObjectLock, formatRetentionRule(bucket.DefaultRetention))
 	}
 	return text.String()
+}
+
+func formatRetentionRule(rule control.RetentionRule) string {
+	switch {
+	case rule.Mode == "":
+		return "-"
+	case rule.Years > 0:
+		return fmt.Sprintf("%s %dy", rule.Mode, rule.Years)
+	}
+	return fmt.Sprintf("%s %dd", rule.Mode, rule.Days)
 }

@@ -20,6 +20,10 @@ const (
 	ObjectLockEnabled
 )
 
+func (s ObjectLockState) String() string {
+	return [...]string{ObjectLockDisabled: "off", ObjectLockEnabling: "enabling", ObjectLockEnabled: "on"}[s]
+}
+
 // The limits of a RetentionRule.
 const (
 	MaxRetentionYears = 100

@@ -9,7 +9,7 @@ import (
 	"github.com/epochstore/epochstore/internal/control"
 )
 
-// BucketDescription holds the settings of a bucket that an operator changes.
+// BucketDescription holds the settings of a bucket that concern an operator.
 type BucketDescription struct {
 	Name        string              `json:"name"`
 	Owner       string              `json:"owner"` // The user's name.
@@ -17,6 +17,10 @@ type BucketDescription struct {
 	Consistency control.Consistency `json:"consistency"`
 	Durability  control.Durability  `json:"durability"`
 	HasFeed     bool                `json:"has_feed"`
+
+	// The bucket's owner sets these through S3.
+	ObjectLock       string                `json:"object_lock"` // The text of a control.ObjectLockState.
+	DefaultRetention control.RetentionRule `json:"default_retention,omitzero"`
 }
 
 // BucketChange sets the fields of a BucketDescription that are not nil.
@@ -31,6 +35,7 @@ func describeBucket(configuration *control.Configuration, bucket *control.Bucket
 	return BucketDescription{
 		Name: bucket.Name, Owner: owner.Name, CreatedAt: bucket.CreatedAt,
 		Consistency: bucket.GetConsistency(), Durability: bucket.GetDurability(), HasFeed: bucket.FeedID != 0,
+		ObjectLock: bucket.ObjectLock.String(), DefaultRetention: bucket.DefaultRetention,
 	}
 }
 

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -72,6 +73,9 @@ func checkLockConfiguration(c client) {
 	}
 	c.send("PUT", "?object-lock", formatLockConfiguration("<Mode>GOVERNANCE</Mode><Days>2</Days>")).expectStatus(200)
 	c.withNode(topology.ClusterB, 1).send("GET", "?object-lock", "").expectTexts("Mode", "GOVERNANCE").expectTexts("Days", "2")
+	if buckets := c.cluster.RunCommand("bucket", "list"); !regexp.MustCompile(`(?m)^` + c.bucket + `\s.*\son\s+GOVERNANCE 2d$`).MatchString(buckets) {
+		c.t.Errorf("bucket list lacks the object lock and the default retention of bucket %s:\n%s", c.bucket, buckets)
+	}
 	c.setVersioning("Suspended").expectError(409, "InvalidBucketState")
 
 	video := c.createUpload("video", holdHeader, "ON")

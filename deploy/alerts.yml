@@ -355,6 +355,14 @@ groups:
           summary: 'Nodes of cluster {{ $labels.affected_site }} have no space for another replica'
           action: 'Enlarge their disks or add nodes.'
 
+      - alert: EpochstoreMasterKeyUnavailable
+        expr: max by (affected_site, affected_node) (epochstore_problem{kind="MasterKeyUnavailable"})
+        for: 300s
+        labels: {severity: warning}
+        annotations:
+          summary: 'Nodes at site {{ $labels.affected_site }} could not restart, because their master key is unavailable'
+          action: 'Restore the key file, or the access to Vault, before any node stops. The nodes keep running meanwhile.'
+
       - alert: EpochstoreCertificateExpiring
         expr: max by (affected_site, affected_node) (epochstore_problem{kind="CertificateExpiring"})
         for: 0s

@@ -23,7 +23,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newDemoCommand(), newDevCommand())
 
 	// Deployment.
-	root.AddCommand(newInitCommand(), newGenerateCommand(), newCertificatesCommand(), newServerCommand(), newWitnessCommand(), newBootstrapCommand())
+	root.AddCommand(newInitCommand(), newGenerateCommand(), newCertificatesCommand(), newEncryptionCommand(), newServerCommand(), newWitnessCommand(), newBootstrapCommand())
 
 	// Operation.
 	root.AddCommand(newFailoverCommand(), newSwitchoverCommand(), newRebuildCommand(), newShardCommand(), newControlCommand())

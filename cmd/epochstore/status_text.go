@@ -46,7 +46,7 @@ func formatOverview(status *admin.Status) string {
 		fmt.Fprintf(&text, "; undrained epochs: %s", strings.Trim(fmt.Sprint(status.UndrainedEpochs), "[]"))
 	}
 	fmt.Fprintf(&text, "\nCluster version %d, release %s\n", status.ClusterVersion, strings.Join(slices.Sorted(maps.Keys(status.GroupNodesByRelease())), " and "))
-	return text.String()
+	return text.String() + formatEncryption(status)
 }
 
 func formatClusters(status *admin.Status) string {

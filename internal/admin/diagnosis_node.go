@@ -33,6 +33,7 @@ func (d *diagnoser) checkNodes(site topology.Site) {
 	d.addNodeProblem(problem.DiskFull, site, func(node *NodeStatus) string {
 		return formatIf(node.IsDiskFull, "Refusing %s", node.RefusedWrites)
 	})
+	d.addNodeProblem(problem.MasterKeyUnavailable, site, func(node *NodeStatus) string { return node.Encryption.KeyError })
 	d.addNodeProblem(problem.CertificateExpiring, site, d.describeExpiringCertificates)
 	d.addNodeProblem(problem.ErasureOverdue, site, func(node *NodeStatus) string {
 		return formatIf(node.Erasure.IsOverdue, "Overdue (%s)", cmp.Or(node.Erasure.Error, "the node or one of its shards has not finished"))

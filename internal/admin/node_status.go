@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
+	"github.com/epochstore/epochstore/internal/maintenance/encryption"
 	"github.com/epochstore/epochstore/internal/maintenance/erasure"
 	"github.com/epochstore/epochstore/internal/pack/disk"
 	"github.com/epochstore/epochstore/internal/release"
@@ -65,8 +66,9 @@ type NodeUsage struct {
 	LostBodies        int    `json:"lost_bodies"` // Corrupt in this node's log, with no copy found so far.
 	RetryingObjects   int    `json:"retrying_objects"`
 
-	LogScrub scrub.State    `json:"log_scrub"`
-	Erasure  erasure.Status `json:"erasure"`
+	LogScrub   scrub.State       `json:"log_scrub"`
+	Erasure    erasure.Status    `json:"erasure"`
+	Encryption encryption.Status `json:"encryption,omitzero"`
 
 	CPUSeconds          float64              `json:"cpu_seconds"`
 	MemoryBytes         uint64               `json:"memory_bytes"` // Resident. It is zero on systems other than Linux.
@@ -96,6 +98,7 @@ func (s *Server) GetUsage() NodeUsage {
 		LostBodies:          store.LostBodyCount,
 		LogScrub:            store.Scrub,
 		Erasure:             s.options.GetErasureStatus(),
+		Encryption:          s.options.GetEncryptionStatus(),
 		CertificateExpiries: s.options.GetCertificateExpiries(),
 	}
 	if age, isKnown := s.options.Control.GetConfigurationAge(); isKnown {

@@ -60,6 +60,7 @@ type deployment struct {
 	Disks           []control.Disk
 	Clusters        map[topology.Site]*control.Cluster
 	ClusterVersion  release.ClusterVersion
+	IsEncrypted     bool `json:",omitempty"`
 	Retention       time.Duration
 	RevivedBuckets  []string
 	ForcedConflicts []control.ForcedConflict            `json:",omitempty"`
@@ -95,6 +96,7 @@ func describeDeployment(configuration *control.Configuration) *deployment {
 		Disks:           configuration.Disks,
 		Clusters:        configuration.Clusters,
 		ClusterVersion:  configuration.ClusterVersion,
+		IsEncrypted:     configuration.IsEncrypted,
 		Retention:       configuration.Settings.GetRetention(),
 		RevivedBuckets:  revivedBuckets,
 		ForcedConflicts: configuration.ForcedConflicts,

@@ -9,6 +9,7 @@ import (
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/feed/notify"
 	"github.com/epochstore/epochstore/internal/gateway"
+	"github.com/epochstore/epochstore/internal/maintenance/encryption"
 	"github.com/epochstore/epochstore/internal/maintenance/erasure"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/transport"
@@ -57,6 +58,7 @@ type ServerOptions struct {
 	Now       func() time.Time
 
 	GetCertificateExpiries func() map[string]time.Time
+	GetEncryptionStatus    func() encryption.Status
 	GetErasureStatus       func() erasure.Status
 
 	// The remaining fields are nil on a witness.

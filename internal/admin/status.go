@@ -43,6 +43,8 @@ type Status struct {
 	Epochs          []control.EpochRecord  `json:"epochs"`
 	ShardCount      int                    `json:"shard_count"`
 	ClusterVersion  release.ClusterVersion `json:"cluster_version"`
+	// IsEncrypted is control.Configuration.IsEncrypted.
+	IsEncrypted bool `json:"is_encrypted"`
 	// ControlGeneration rises with each forced failover and recovery of the control group.
 	ControlGeneration uint32                   `json:"control_generation"`
 	ForcedConflicts   []control.ForcedConflict `json:"forced_conflicts,omitempty"`
@@ -168,6 +170,7 @@ func buildStatus(recent []*snapshot) *Status {
 		Epochs:            current.Epochs,
 		ShardCount:        current.ShardCount,
 		ClusterVersion:    current.ClusterVersion,
+		IsEncrypted:       current.IsEncrypted,
 		RevivedBuckets:    current.RevivedBuckets,
 		ControlGeneration: current.Revision.Generation,
 		ForcedConflicts:   current.ForcedConflicts,

@@ -22,6 +22,7 @@ type File struct {
 	FormatVersion        int       `toml:"format_version"`
 	DeploymentID         string    `toml:"deployment_id" comment:"Stamped on every data directory. Never change it."`
 	CreatedAt            time.Time `toml:"created_at"`
+	IsCreatedEncrypted   bool      `toml:"created_encrypted,omitempty" comment:"Every node has had a master key since its first start. Never change it."`
 	ShardCount           int       `toml:"shard_count" comment:"Fixed at the first start."`
 	DataDirectory        string    `toml:"data_directory" comment:"Each node stores its data in a subdirectory with its name."`
 	PackDirectories      []string  `toml:"pack_directories,omitempty" comment:"One mount point per pack disk, with a subdirectory for each node. If empty, packs stay in data_directory."`
@@ -34,10 +35,11 @@ type File struct {
 	ScrubDays            int       `toml:"scrub_days,omitempty"`         // Zero selects the default.
 	ReserveBytes         uint64    `toml:"reserve_bytes,omitempty"`      // Zero selects the log's default.
 
-	Root    Credentials `toml:"root" comment:"The first S3 user. Read at the first start only."`
-	S3      S3          `toml:"s3"`
-	Console Console     `toml:"console"`
-	Nodes   []Node      `toml:"node"`
+	Root       Credentials `toml:"root" comment:"The first S3 user. Read at the first start only."`
+	S3         S3          `toml:"s3"`
+	Console    Console     `toml:"console"`
+	MasterKeys []MasterKey `toml:"master_key,omitempty"`
+	Nodes      []Node      `toml:"node"`
 
 	// Path is the absolute path of the file.
 	Path string `toml:"-"`

@@ -37,6 +37,8 @@ type CreateOptions struct {
 	Region          string
 	Domain          string
 	HTTPS           bool // Serve S3 with a certificate from the deployment's authority.
+	// IsEncrypted gives each site a file with a master key.
+	IsEncrypted bool
 	// ManualFailover sets automatic_failover to false.
 	ManualFailover bool
 
@@ -71,6 +73,9 @@ func Create(options CreateOptions) (*File, error) {
 	file.S3.AccessLogDirectory = options.AccessLogDirectory
 	file.Nodes = options.Nodes
 	file.AutomaticFailover = !options.ManualFailover
+	if file.IsCreatedEncrypted = options.IsEncrypted; file.IsCreatedEncrypted {
+		file.setDefaultMasterKeys()
+	}
 	if options.HTTPS {
 		file.S3.CertificateFile, file.S3.KeyFile = pki.GetPaths(file.CertificateDirectory, S3Identity)
 	}
@@ -83,6 +88,9 @@ func Create(options CreateOptions) (*File, error) {
 		}
 	}
 	if err := file.createCertificates(); err != nil {
+		return nil, err
+	}
+	if err := file.createMasterKeyFiles(); err != nil {
 		return nil, err
 	}
 	if err := file.CreateSecretsKey(); err != nil {

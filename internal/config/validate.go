@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -58,7 +59,7 @@ func (f *File) Validate() error {
 	if err := f.validateNodes(); err != nil {
 		return err
 	}
-	return validateSites(f.GetInitialNodes())
+	return cmp.Or(validateSites(f.GetInitialNodes()), f.validateMasterKeys())
 }
 
 func (f *File) validateNodes() error {

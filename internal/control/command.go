@@ -56,6 +56,7 @@ var commandTypes = map[string]reflect.Type{
 	"record_watermark_transfer": reflect.TypeFor[RecordWatermarkTransfer](),
 
 	"advance_revision":      reflect.TypeFor[AdvanceRevision](),
+	"record_encryption":     reflect.TypeFor[RecordEncryption](),
 	"raise_cluster_version": reflect.TypeFor[RaiseClusterVersion](),
 
 	"begin_epoch":      reflect.TypeFor[BeginEpoch](),

@@ -109,6 +109,8 @@ type Configuration struct {
 	*Catalog `json:"-"`
 	// RevocationRevision is the CatalogRevision at which an access key was last removed, or a bucket's permissions changed.
 	RevocationRevision uint64 `json:"revocation_revision,omitempty"`
+	// IsEncrypted means that no member has had plaintext on its disks since some revision, and that only nodes with a master key may run. It is never cleared.
+	IsEncrypted bool `json:"is_encrypted,omitempty"`
 	// SecretsKeyID names the key that encrypts secrets. It is empty while a deployment of release 1.0.0 has none.
 	SecretsKeyID string `json:"secrets_key_id,omitempty"`
 

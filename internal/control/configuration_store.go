@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/epochstore/epochstore/internal/storage/atomicfile"
+	"github.com/epochstore/epochstore/internal/storage/encryptedfs"
 )
 
 // catalogFileSlack is how far a catalog file may exceed twice the size of its live rows before it is rewritten.
@@ -31,7 +32,7 @@ type catalogFile struct {
 	EstimatedSize int `json:"estimated_size"`
 }
 
-func (f *catalogFile) getName() string { return fmt.Sprintf("catalog-%d.jsonl", f.Slot) }
+func (f *catalogFile) getName() string { return fmt.Sprintf("%s%d.jsonl", catalogFilePrefix, f.Slot) }
 
 // Write extends Length and CRC by data.
 func (f *catalogFile) Write(data []byte) (int, error) {
@@ -109,12 +110,13 @@ func (s *ConfigurationStore) readCatalog(path string) (*Catalog, error) {
 func (s *ConfigurationStore) SaveConfiguration(next *Configuration) (err error) {
 	previous, stored := s.saved, storedConfiguration{next, s.saved.CatalogFile}
 	isRewrite := s.needsRewrite(next)
-	switch {
-	case isRewrite:
+	if !isRewrite && next.CatalogRevision != previous.Configuration.CatalogRevision {
+		err = s.appendRows(&stored.CatalogFile, next.Catalog, previous.Configuration.CatalogRevision+1)
+		isRewrite = errors.Is(err, encryptedfs.ErrNotAppendable) // After a start or a failed save.
+	}
+	if isRewrite {
 		stored.CatalogFile = catalogFile{Slot: 1 - previous.CatalogFile.Slot}
 		err = s.rewriteRows(&stored.CatalogFile, next.Catalog)
-	case next.CatalogRevision != previous.Configuration.CatalogRevision:
-		err = s.appendRows(&stored.CatalogFile, next.Catalog, previous.Configuration.CatalogRevision+1)
 	}
 	if err == nil {
 		err = s.save(configurationFileName, stored)
@@ -174,7 +176,8 @@ func (s *ConfigurationStore) ProbeSpace(known *Configuration) error {
 	if err != nil {
 		return err
 	}
-	remaining := 2 * len(encoded) // For successorFileName and configurationFileName.
+	remaining := 2 * len(encoded)              // For successorFileName and configurationFileName.
+	remaining += 2 * encryptedfs.ContentOffset // Their encryption headers.
 	if known.Catalog != nil {
 		remaining += known.totals.size
 	}

@@ -34,6 +34,7 @@ type InitialOptions struct {
 	SecretsKey *pki.SecretsKey
 	CreatedAt  time.Time
 
+	IsEncrypted              bool // Every node has a master key from its first start.
 	DisableAutomaticFailover bool
 	RepairDelay              time.Duration // Zero selects DefaultRepairDelay.
 }
@@ -45,6 +46,7 @@ func NewInitialConfiguration(options InitialOptions) (*Configuration, error) {
 	c := &Configuration{
 		FormatVersion:  FormatVersion,
 		ClusterVersion: release.MaxClusterVersion,
+		IsEncrypted:    options.IsEncrypted,
 		Epoch:          1,
 		Epochs:         []EpochRecord{{Epoch: 1, Reason: ReasonInitial, State: EpochActive}},
 		ShardCount:     options.ShardCount,

@@ -52,6 +52,7 @@ func (m MergeConfiguration) apply(c *Configuration, now time.Time) error {
 		}
 	}
 	c.HasServed = c.HasServed || replaced.HasServed
+	c.IsEncrypted = c.IsEncrypted || replaced.IsEncrypted
 	for _, site := range topology.Clusters {
 		c.mergeCluster(replaced, site)
 	}

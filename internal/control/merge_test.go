@@ -30,7 +30,7 @@ type fieldClasses struct {
 var mergeClasses = map[reflect.Type]fieldClasses{
 	reflect.TypeFor[MachineState](): {combined: []string{"Configuration", "Watermarks"}, reset: []string{"seedAttemptID", "backlogs"}},
 	reflect.TypeFor[Configuration](): {
-		merged:   []string{"ClusterVersion", "HasServed", "Nodes", "Leaving", "Retired", "Disks", "ChangeRevisions", "Settings", "NotificationTargets"},
+		merged:   []string{"ClusterVersion", "HasServed", "IsEncrypted", "Nodes", "Leaving", "Retired", "Disks", "ChangeRevisions", "Settings", "NotificationTargets"},
 		combined: []string{"Catalog", "Clusters", "Epochs", "ForcedConflicts", "RevivedBuckets", "MergedRevisions", "MergedCatalogRevisions", "RevocationRevision"},
 		kept: []string{"FormatVersion", "Revision", "TermStarts", "TopologyRevision", "CatalogRevision", "Epoch", "Pending", "Forwarding", "SkipsEpochs",
 			"DrainedThrough", "BacklogSummaries", "ShardCount", "Forks", "RecoveredBuckets", "RecentDeletions", "SecretsKeyID", "HistoryID", "HistoryStartedAt", "ChangedAt"},

@@ -13,6 +13,7 @@ import (
 // The files of a ConfigurationStore.
 const (
 	configurationFileName = "configuration.json"
+	catalogFilePrefix     = "catalog-"
 	// successorFileName holds the Configuration of a later control group until the node has joined it.
 	successorFileName = "successor.json"
 	// probeFileName exists only during ProbeSpace. Its content is never read.

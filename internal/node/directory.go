@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/epochstore/epochstore/internal/storage/atomicfile"
+	"github.com/epochstore/epochstore/internal/storage/masterkey"
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -16,6 +18,8 @@ import (
 const (
 	// diskFormatVersion covers the layout of the data directory and the encoding of its rows.
 	diskFormatVersion = 3
+	// encryptedDiskFormatVersion is diskFormatVersion with data keys. An older build would take its files for damaged ones.
+	encryptedDiskFormatVersion = 4
 	// oldestDiskFormatVersion is the lowest version that opens in place. Such a directory is
 	// stamped with diskFormatVersion before anything else is written, so an older build refuses it.
 	oldestDiskFormatVersion = 2
@@ -40,6 +44,21 @@ type identity struct {
 	ShardCount    int             `json:"shard_count"`
 }
 
+// storedIdentity is the content of identityFile.
+type storedIdentity struct {
+	identity
+	DataKeys *masterkey.Wrapped `json:"data_keys,omitempty"`
+}
+
+// readIdentity reports an encrypted directory as one of diskFormatVersion with DataKeys.
+func readIdentity(fileSystem vfs.FS, directory string) (stored storedIdentity, err error) {
+	err = atomicfile.ReadJSON(fileSystem, fileSystem.PathJoin(directory, identityFile), &stored)
+	if stored.FormatVersion == encryptedDiskFormatVersion && stored.DataKeys != nil {
+		stored.FormatVersion = diskFormatVersion
+	}
+	return stored, err
+}
+
 // openDataDirectory locks directory, and checks that it belongs to expected or stamps it if it is empty.
 func openDataDirectory(fileSystem vfs.FS, directory string, expected identity) (lock io.Closer, err error) {
 	if err := segmentlog.CreateDirectory(fileSystem, directory); err != nil {
@@ -55,8 +74,7 @@ func openDataDirectory(fileSystem vfs.FS, directory string, expected identity) (
 }
 
 func checkIdentity(fileSystem vfs.FS, directory string, expected identity) error {
-	var stored identity
-	switch err := atomicfile.ReadJSON(fileSystem, fileSystem.PathJoin(directory, identityFile), &stored); {
+	switch stored, err := readIdentity(fileSystem, directory); {
 	case errors.Is(err, fs.ErrNotExist):
 		return stampIdentity(fileSystem, directory, expected)
 	case errors.Is(err, atomicfile.ErrCorrupt):
@@ -86,16 +104,25 @@ func upgradeDirectory(fileSystem vfs.FS, directory string, stamp identity) error
 }
 
 func stampIdentity(fileSystem vfs.FS, directory string, stamp identity) error {
-	names, err := fileSystem.List(directory)
+	name, err := findUsedEntry(fileSystem, directory)
 	if err != nil {
 		return err
 	}
-	for _, name := range names {
-		if name != lockFile && name != identityFile+atomicfile.TemporarySuffix && name != "lost+found" {
-			return fmt.Errorf("it holds %s but no %s, so its owner is unknown", name, identityFile)
-		}
+	if name != "" {
+		return fmt.Errorf("it holds %s but no %s, so its owner is unknown", name, identityFile)
 	}
 	return writeIdentity(fileSystem, directory, stamp)
+}
+
+// findUsedEntry returns the name of an entry that a new data directory does not have, or "".
+func findUsedEntry(fileSystem vfs.FS, directory string) (string, error) {
+	names, err := fileSystem.List(directory)
+	for _, name := range names {
+		if name != lockFile && !slices.Contains(plaintextEntries, name) {
+			return name, nil
+		}
+	}
+	return "", err
 }
 
 func writeIdentity(fileSystem vfs.FS, directory string, stamp identity) error {

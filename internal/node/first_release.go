@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/epochstore/epochstore/internal/storage/atomicfile"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -43,8 +42,7 @@ func (n *Node) checkFirstReleaseHasStopped() error {
 
 // hasFirstReleaseDirectory leaves errors to openDataDirectory.
 func (n *Node) hasFirstReleaseDirectory() bool {
-	var stored identity
-	err := atomicfile.ReadJSON(n.options.FS, n.options.FS.PathJoin(n.directory, identityFile), &stored)
+	stored, err := readIdentity(n.options.FS, n.directory)
 	return err == nil && stored.FormatVersion == firstReleaseFormatVersion
 }
 

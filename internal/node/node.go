@@ -7,11 +7,14 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/epochstore/epochstore/internal/config"
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/feed/notify"
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/maintenance"
+	"github.com/epochstore/epochstore/internal/maintenance/encryption"
 	"github.com/epochstore/epochstore/internal/maintenance/erasure"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/pki"
@@ -34,6 +37,8 @@ type Node struct {
 	options    Options
 	self       config.Node
 	directory  string
+	data       *dataDirectory
+	files      vfs.FS // Accesses the files of directory that may hold names, metadata or bodies.
 	diskOrigin diskOrigin
 	peerTLS    *pki.Reloader
 	s3TLS      *pki.Reloader // Nil without HTTPS.
@@ -46,6 +51,7 @@ type Node struct {
 	control    *controlrpc.Client
 	host       *multiraft.Host
 	erasure    *erasure.Service
+	encryption *encryption.Service // Nil without a master key.
 
 	// These are nil on the witness. The Raft loop reads the atomic ones, and starts before they are set.
 	replication   atomic.Pointer[replication.Service]
@@ -90,12 +96,12 @@ func Start(options Options) (*Node, error) {
 
 func startComponents(options Options, self config.Node) (*Node, error) {
 	n := &Node{options: options, self: self, scheduler: cmp.Or(options.Scheduler, scheduler.New()), directory: options.Config.GetDataDirectory(options.ID)}
-	n.corruption = &corruptionMonitor{fileSystem: options.FS, path: options.FS.PathJoin(n.directory, corruptionFile), onFatal: options.OnFatal}
+	n.corruption = &corruptionMonitor{path: options.FS.PathJoin(n.directory, corruptionFile), onFatal: options.OnFatal}
 	n.options.OnFatal = n.corruption.handleFatalError
-	steps := []func() error{n.loadCertificates, n.checkFirstReleaseHasStopped, n.openStorage, n.openRaftHost, n.startDiskMonitor, n.startPackStore, n.startPacking, n.startDataPath, n.startErasure,
+	steps := []func() error{n.loadCertificates, n.checkFirstReleaseHasStopped, n.openStorage, n.openRaftHost, n.startDiskMonitor, n.startPackStore, n.startPacking, n.startDataPath, n.startErasure, n.startEncryption,
 		n.joinPeers, n.startRevivedBucketDeletion, n.serveS3, n.serveAdmin}
 	if options.ID.GetSite() == topology.Witness {
-		steps = []func() error{n.loadCertificates, n.checkFirstReleaseHasStopped, n.openStorage, n.openRaftHost, n.startDiskMonitor, n.startErasure, n.joinPeers, n.serveAdmin}
+		steps = []func() error{n.loadCertificates, n.checkFirstReleaseHasStopped, n.openStorage, n.openRaftHost, n.startDiskMonitor, n.startErasure, n.startEncryption, n.joinPeers, n.serveAdmin}
 	}
 	for _, step := range append(steps, n.startTokenReplacement, n.startQuarantineRemoval, n.corruption.finishStart) {
 		if err := step(); err != nil {
@@ -108,17 +114,18 @@ func startComponents(options Options, self config.Node) (*Node, error) {
 
 func (n *Node) openStorage() error {
 	options := n.options
-	lock, err := openDataDirectory(options.FS, n.directory, options.getIdentity())
+	data, err := unlockDataDirectory(options)
 	if err != nil {
 		return err
 	}
-	n.closeLater(lock.Close)
+	n.closeLater(data.Close)
+	n.data, n.files, n.corruption.fileSystem = data, data.files, data.files
 	if err := n.corruption.checkPreviousRun(); err != nil {
 		return err
 	}
 
 	n.log, err = segmentlog.Open(segmentlog.Options{
-		FS:           options.FS,
+		FS:           n.files,
 		Directory:    options.FS.PathJoin(n.directory, LogDirectory),
 		OnFatal:      options.OnFatal,
 		SegmentSize:  options.SegmentSize,
@@ -131,7 +138,7 @@ func (n *Node) openStorage() error {
 
 	n.store, err = rowstore.Open(rowstore.Options{
 		Scheduler:     n.scheduler,
-		FS:            options.FS,
+		FS:            n.files,
 		Directory:     options.FS.PathJoin(n.directory, rowDirectory),
 		Log:           n.log,
 		Logger:        options.Logger,

@@ -14,6 +14,7 @@ import (
 	"github.com/epochstore/epochstore/internal/network/pki"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/scheduler"
+	"github.com/epochstore/epochstore/internal/storage/masterkey"
 	"github.com/epochstore/epochstore/internal/storage/pagecache"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -39,6 +40,7 @@ type Options struct {
 	GetFileID    func(path string) (FileID, error) // For the files of FS.
 	TLS          *tls.Config                       // Defaults to the node's files in certificate_directory.
 	SecretsKey   *pki.SecretsKey                   // Defaults to the key in certificate_directory, except on a witness.
+	MasterKey    masterkey.Provider                // Defaults to the [[master_key]] entries of the node's site, if any.
 	ListenPeer   transport.ListenFunc
 	DialPeer     transport.DialFunc
 	ListenClient transport.ListenFunc // For the S3 and admin addresses.
@@ -65,6 +67,7 @@ func (o *Options) newInitialConfiguration() (*control.Configuration, error) {
 		ShardCount:               file.ShardCount,
 		SecretsKey:               o.SecretsKey,
 		CreatedAt:                file.CreatedAt,
+		IsEncrypted:              file.IsCreatedEncrypted,
 		DisableAutomaticFailover: !file.AutomaticFailover,
 	}
 	if o.ID.GetSite() != topology.Witness {
@@ -81,6 +84,9 @@ func (o *Options) applyDefaults() {
 	o.SegmentSize = cmp.Or(o.SegmentSize, o.Config.SegmentSize)
 	o.MemoryBytes = cmp.Or(o.MemoryBytes, o.Config.IndexMemoryBytes)
 	o.FS = cmp.Or(o.FS, pagecache.DefaultFS)
+	if o.MasterKey == nil {
+		o.MasterKey = o.Config.GetMasterKey(o.ID.GetSite())
+	}
 	if o.GetFileID == nil {
 		o.GetFileID = getFileID
 	}

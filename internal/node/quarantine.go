@@ -38,23 +38,21 @@ func isDamage(err error) bool {
 // repairStorage keeps the undamaged tables of a damaged index. If the log has lost its newest segments, whose
 // numbers the index still uses, it keeps nothing.
 func repairStorage(options Options, cause error) (err error) {
-	directory := options.Config.GetDataDirectory(options.ID)
-	lock, err := openDataDirectory(options.FS, directory, options.getIdentity())
+	data, err := unlockDataDirectory(options)
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, lock.Close()) }()
+	defer func() { err = errors.Join(err, data.Close()) }()
 	if errors.Is(cause, rowstore.ErrDamaged) {
 		options.Logger.Error("salvaging the index", "error", cause)
-		return salvageIndex(options, directory, cause)
+		return salvageIndex(options, data.files, data.path, cause)
 	}
 	options.Logger.Error("the log ends before the index; copying every replica from its peers", "error", cause)
-	return moveToQuarantine(options.FS, directory, replicaDirectory)
+	return moveToQuarantine(data.files, data.path, replicaDirectory)
 }
 
 // salvageIndex can be repeated after a crash at any step, because corruptionFile exists until the last.
-func salvageIndex(options Options, directory string, cause error) error {
-	fileSystem := options.FS
+func salvageIndex(options Options, fileSystem vfs.FS, directory string, cause error) error {
 	getPath := func(name string) string { return fileSystem.PathJoin(directory, name) }
 	if err := atomicfile.Write(fileSystem, getPath(corruptionFile), []byte(cause.Error())); err != nil {
 		return err

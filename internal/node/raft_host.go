@@ -40,9 +40,14 @@ func (n *Node) openRaftHost() error {
 	for _, node := range options.Config.Nodes {
 		configuredNodes = append(configuredNodes, node.GetTopology())
 	}
+	var hasNoPlaintext func() bool
+	if options.MasterKey != nil {
+		hasNoPlaintext = func() bool { return n.encryption.GetStatus().HasNoPlaintext() }
+	}
 	n.control, err = controlrpc.OpenClient(controlrpc.ClientOptions{
 		Transport:             n.transport,
-		FS:                    options.FS,
+		FS:                    n.files,
+		HasNoPlaintext:        hasNoPlaintext,
 		ShouldRetryWrite:      n.shouldRetryWrite,
 		Directory:             n.directory,
 		Initial:               initial,

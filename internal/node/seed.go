@@ -9,15 +9,15 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-// SeedReplicas adds the rows of getSeed to each shard replica of a stopped node, for benchmarks. It uses only FS, Config, ID and Logger of options.
+// SeedReplicas adds the rows of getSeed to each shard replica of a stopped node, for benchmarks. It uses only FS, Config, ID, MasterKey and Logger of options.
 func SeedReplicas(ctx context.Context, options Options, getSeed func(topology.ShardID) rowstore.Seed) (err error) {
-	directory := options.Config.GetDataDirectory(options.ID)
-	lock, err := openDataDirectory(options.FS, directory, options.getIdentity())
+	options.applyDefaults()
+	data, err := unlockDataDirectory(options)
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, lock.Close()) }()
-	rows := rowstore.Options{FS: options.FS, Directory: options.FS.PathJoin(directory, rowDirectory), Logger: options.Logger}
+	defer func() { err = errors.Join(err, data.Close()) }()
+	rows := rowstore.Options{FS: data.files, Directory: data.files.PathJoin(data.path, rowDirectory), Logger: options.Logger}
 	return rowstore.SeedTables(ctx, rows, func(tableID uint32) rowstore.Seed {
 		if multiraft.GroupID(tableID).IsControl() {
 			return nil

@@ -12,8 +12,8 @@ func TestStorageTestsCatchDefects(t *testing.T) {
 	}{
 		"a start trusts the page cache": {patch{
 			"internal/storage/segmentlog/recovery.go",
-			"rewriteRange(scanner, file, durableOffset, tail)",
-			"file.SyncData()",
+			"rewriteRange(scanner, durableOffset, tail)",
+			"scanner.file.SyncData()",
 		}, "./internal/storage/segmentlog", "TestRestartAfterFailedFsyncWritesTheRecordsAgain", "only in the page cache"},
 		"a damaged replica trusts a bare quorum": {patch{
 			"internal/multiraft/confirmation.go",

@@ -41,6 +41,7 @@ const (
 	CopiesFillDisks        Kind = "CopiesFillDisks"
 	HeldCopiesEvicted      Kind = "HeldCopiesEvicted"
 	NoSpaceForReplicas     Kind = "NoSpaceForReplicas"
+	MasterKeyUnavailable   Kind = "MasterKeyUnavailable"
 	CertificateExpiring    Kind = "CertificateExpiring"
 	ErasureOverdue         Kind = "ErasureOverdue"
 	NotificationsDelayed   Kind = "NotificationsDelayed"
@@ -130,6 +131,8 @@ var definitions = []definition{
 		`If deletes around the failover must be undone, run "epochstore drain undo" now, while cluster {peer} may still hold them. Add disks or nodes.`},
 	{NoSpaceForReplicas, Warning, 15 * time.Minute, "Nodes of cluster {site} have no space for another replica",
 		"Enlarge their disks or add nodes."},
+	{MasterKeyUnavailable, Warning, 5 * time.Minute, "Nodes at site {site} could not restart, because their master key is unavailable",
+		"Restore the key file, or the access to Vault, before any node stops. The nodes keep running meanwhile."},
 	{CertificateExpiring, Warning, 0, "Certificates at site {site} expire within 21 days",
 		`Run "epochstore certificates renew", or renew them with their own authority, and copy the files to the nodes.`},
 	{ErasureOverdue, Warning, 2 * time.Hour, "Nodes at site {site} may hold deleted data past the erasure deadline",

@@ -43,6 +43,8 @@ type ClientOptions struct {
 	OnFatal    func(error)
 	// ShouldRetryWrite, if set, is retryfs.FS.ShouldRetry for the files in Directory. It must return false before Close.
 	ShouldRetryWrite func(waited time.Duration) bool
+	// HasNoPlaintext reports whether all files of the node are encrypted. It is nil without a master key.
+	HasNoPlaintext func() bool
 	// ConfiguredNodes are all nodes of the configuration file, including those that Initial lacks.
 	ConfiguredNodes []topology.Node
 	// ConsumeBootstrapToken reports whether it has durably deleted a token that permits one first start.
@@ -134,7 +136,7 @@ func OpenClient(options ClientOptions) (*Client, error) {
 		return nil, err
 	}
 	known = cmp.Or(known, options.Initial)
-	if err := c.checkSecretsKey(known); err != nil {
+	if err := errors.Join(c.checkSecretsKey(known), c.checkMasterKey(known)); err != nil {
 		return nil, err
 	}
 	if known.IsRetired(c.self) {
@@ -232,9 +234,9 @@ func (c *Client) checkConfiguration(configuration *control.Configuration) error 
 	return c.checkSuccessor(configuration)
 }
 
-// stopIfUnusable stops the node if its release or its secrets key does not fit configuration.
+// stopIfUnusable stops the node if its release or one of its keys does not fit configuration.
 func (c *Client) stopIfUnusable(configuration *control.Configuration) error {
-	err := errors.Join(configuration.CheckFormat(), c.checkSecretsKey(configuration))
+	err := errors.Join(configuration.CheckFormat(), c.checkSecretsKey(configuration), c.checkMasterKey(configuration))
 	if err != nil {
 		c.options.OnFatal(err)
 	}
@@ -318,6 +320,7 @@ func (c *Client) getReport() NodeReport {
 		Disk:              c.replicas.GetDiskUsage(),
 		Latencies:         c.replicas.GetLatencies(),
 		MaxClusterVersion: release.MaxClusterVersion,
+		HasNoPlaintext:    c.options.HasNoPlaintext != nil && c.options.HasNoPlaintext(),
 		SecretsKeyID:      c.options.SecretsKey.GetID(),
 	}
 }

@@ -29,6 +29,7 @@ type NodeReport struct {
 
 	MaxClusterVersion release.ClusterVersion `json:"max_cluster_version"`
 	SecretsKeyID      string                 `json:"secrets_key_id,omitempty"`
+	HasNoPlaintext    bool                   `json:"has_no_plaintext,omitempty"`
 }
 
 // DiskUsage describes the disk that holds a node's replicas.

@@ -55,6 +55,9 @@ func planBookkeeping(v *view) control.Command {
 	if len(copies.Shards) > 0 {
 		return copies
 	}
+	if v.isEncryptionUnrecorded() {
+		return control.RecordEncryption{Revision: c.Revision}
+	}
 	return planClusterVersion(v)
 }
 

@@ -95,6 +95,9 @@ func (s *Service) EraseNow(ctx context.Context) error {
 	return s.runPass(ctx, 0)
 }
 
+// RewriteFiles runs a pass now, which leaves the log and the index under the current data key. It rewrites the index at the pace of a periodic pass.
+func (s *Service) RewriteFiles(ctx context.Context) error { return s.runPass(ctx, time.Second) }
+
 // GetStatus returns the node's current Status.
 func (s *Service) GetStatus() Status {
 	last := s.loadProgress()

@@ -35,7 +35,7 @@ func isSameEntry(a, b entry) bool {
 
 func makeOptions(t testing.TB, fs vfs.FS) Options {
 	return Options{
-		FS: fs, Directory: testDirectory, SegmentSize: testSegmentSize,
+		FS: applyTestFormat(fs), Directory: testDirectory, SegmentSize: testSegmentSize,
 		OnFatal: func(err error) { t.Errorf("OnFatal: %v", err) },
 	}
 }
@@ -102,13 +102,13 @@ func openAndReplay(t testing.TB, fs vfs.FS) ([]entry, error) {
 func getSegmentBytes(t testing.TB, fs *vfs.MemFS, segment uint32) []byte {
 	data, err := fs.UnsafeGetFileDataBuffer((&segmentSet{fs: fs, directory: testDirectory}).getPath(segment))
 	require.NoError(t, err)
-	return data
+	return data[getContentOffset():]
 }
 
 func TestReadReturnsAnyRangeWhileAppending(t *testing.T) {
 	for name, options := range map[string]Options{
 		"memory": makeOptions(t, vfs.NewMem()),
-		"disk":   {FS: vfs.Default, Directory: t.TempDir(), SegmentSize: 1 << 20, CacheBytes: 1, OnFatal: func(err error) { t.Error(err) }},
+		"disk":   {FS: applyTestFormat(vfs.Default), Directory: t.TempDir(), SegmentSize: 1 << 20, CacheBytes: 1, OnFatal: func(err error) { t.Error(err) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			log := openLog(t, options)
@@ -288,6 +288,7 @@ func FuzzRecovery(f *testing.F) {
 	}
 	require.NoError(f, log.Close())
 	segment := getSegmentBytes(f, original, 1)
+	encryptionHeader := require.Value(original.UnsafeGetFileDataBuffer(log.GetSegmentPath(1)))[:getContentOffset()]
 
 	f.Add(uint16(0), []byte{}, uint16(0))
 	f.Add(uint16(segmentHeaderSize), make([]byte, 100), uint16(0))
@@ -298,7 +299,7 @@ func FuzzRecovery(f *testing.F) {
 		damaged = damaged[:len(damaged)-int(truncatedLength)%len(damaged)]
 		disk := vfs.NewMem()
 		require.NoError(t, disk.MkdirAll(testDirectory, 0o700))
-		file, err := (&segmentSet{fs: disk, directory: testDirectory}).createSegment(1, damaged)
+		file, err := (&segmentSet{fs: disk, directory: testDirectory}).createSegment(1, slices.Concat(encryptionHeader, damaged))
 		require.NoError(t, err)
 		require.NoError(t, file.Close())
 

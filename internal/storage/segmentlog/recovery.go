@@ -2,10 +2,10 @@ package segmentlog
 
 import (
 	"errors"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/epochstore/epochstore/internal/storage/encryptedfs"
 	"github.com/epochstore/epochstore/internal/storage/retryfs"
 )
 
@@ -24,63 +24,69 @@ func (l *Log) recoverSegments() error {
 	newest := existing[len(existing)-1]
 	l.firstNewSegment = newest.ID + 1
 
-	file, err := l.options.FS.OpenReadWrite(segments.getPath(newest.ID), vfs.WriteCategoryUnspecified)
+	file, err := l.options.FS.OpenReadWrite(segments.getPath(newest.ID), vfs.WriteCategoryUnspecified, vfs.SequentialReadsOption)
 	if err != nil {
 		return err
 	}
-	size := int(newest.Size)
-	err = segments.scanSegment(newest, func(scanner *segmentScanner) (err error) {
-		size, err = completeSegment(scanner, file)
+	info, err := file.Stat() // The size of the content depends on whether this handle could read the encryption header.
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	size := int(info.Size())
+	err = scanFile(file, Segment{ID: newest.ID, Size: uint32(size)}, func(scanner *segmentScanner) (err error) {
+		size, err = completeSegment(scanner)
 		return err
 	})
 	if err == nil || errors.Is(err, ErrCorrupt) { // Replay reports a segment without a salt.
 		segments.setSize(newest.ID, uint32(size))
-		err = truncateFile(file, size)
+		err = encryptedfs.GetStoredFile(file).Truncate(int64(size))
 	}
 	return errors.Join(err, file.Close())
 }
 
 // completeSegment makes the records of the newest segment durable, ends it after the last
-// complete one and returns its size. file is the scanner's file, opened for writing.
+// complete one and returns its size. The scanner's file is open for writing.
+//
+// The end record is written in plaintext, because a torn record or another copy of the disk may have used the keystream at its offset.
 //
 // An unreadable page is no evidence of a torn write, and the kernel cannot modify it. A segment
 // with one in its tail therefore gets no end record, and Replay reports a gap there.
-func completeSegment(scanner *segmentScanner, file vfs.File) (size int, err error) {
+func completeSegment(scanner *segmentScanner) (size int, err error) {
 	durableOffset := scanner.findDurableOffset()
 	tail := scanner.findTail(durableOffset)
 	if scanner.readError != nil {
 		return 0, scanner.readError
 	}
 	if !scanner.isReadableFrom(tail) {
-		return scanner.size, rewriteRange(scanner, file, durableOffset, scanner.size)
+		return scanner.size, rewriteRange(scanner, durableOffset, scanner.size)
 	}
-	if err := rewriteRange(scanner, file, durableOffset, tail); err != nil {
+	if err := rewriteRange(scanner, durableOffset, tail); err != nil {
 		return 0, err
 	}
 	var encoded [recordHeaderSize]byte
 	recordHeader{recordType: recordEnd, durableOffset: uint32(tail)}.encode(&encoded, scanner.salt, uint32(tail))
-	if _, err := file.WriteAt(encoded[:], int64(tail)); err != nil {
+	if _, err := scanner.file.WriteAt(encoded[:], int64(tail)); err != nil {
 		return 0, err
 	}
-	return tail + recordHeaderSize, file.SyncData()
+	return tail + recordHeaderSize, scanner.file.SyncData()
 }
 
 // rewriteRange writes the readable bytes in [start, end) again and syncs them. A sync alone is not
 // enough: after a failed fsync Linux keeps the pages in its cache and marks them clean.
-func rewriteRange(scanner *segmentScanner, file vfs.File, start, end int) error {
+func rewriteRange(scanner *segmentScanner, start, end int) error {
 	for offset, length := range splitAtPages(start, end) {
-		data := scanner.read(offset, length)
+		data := scanner.readStored(offset, length)
 		if scanner.readError != nil {
 			return scanner.readError
 		}
 		if scanner.unreadablePages[offset/pageSize] {
 			continue
 		}
-		if _, err := file.WriteAt(data, int64(offset)); err != nil {
+		if _, err := scanner.file.WriteAt(data, int64(offset)); err != nil {
 			return err
 		}
 	}
-	return file.SyncData()
+	return scanner.file.SyncData()
 }
 
 // ReleasePreallocation frees the space beyond the end of each segment of the closed log in directory.
@@ -93,19 +99,11 @@ func ReleasePreallocation(fileSystem vfs.FS, directory string) error {
 	for _, segment := range segments.listSegments() {
 		file, err := fileSystem.OpenReadWrite(segments.getPath(segment.ID), vfs.WriteCategoryUnspecified)
 		if err == nil {
-			err = errors.Join(truncateFile(file, int(segment.Size)), file.Close())
+			err = errors.Join(encryptedfs.GetStoredFile(file).Truncate(int64(segment.Size)), file.Close())
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// truncateFile releases the space beyond size: a torn tail, and what the writer preallocated.
-func truncateFile(file vfs.File, size int) error {
-	if file.Fd() == vfs.InvalidFd { // A file in memory has no preallocation.
-		return nil
-	}
-	return syscall.Ftruncate(int(file.Fd()), int64(size))
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/epochstore/epochstore/internal/storage/encryptedfs"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/tools/faultinject"
 )
@@ -64,7 +65,7 @@ func TestUnreadablePageCostsOnlyItsRecords(t *testing.T) {
 	original = original.CrashClone(vfs.CrashCloneCfg{})
 	for offset := 0; offset < len(getSegmentBytes(t, original, 1)); offset += pageSize {
 		disk := &faultinject.Disk{FS: original.CrashClone(vfs.CrashCloneCfg{}), Faults: new(faultinject.DiskFaults)}
-		disk.Faults.FailReads(log.segments.getPath(1), int64(offset))
+		disk.Faults.FailReads(log.segments.getPath(1), int64(getContentOffset()+offset))
 		expected := removeEntriesIn(appended, 1, offset, offset+pageSize)
 		for range 2 {
 			if entries, err := openAndReplay(t, disk); !errors.Is(err, ErrCorrupt) || !slices.EqualFunc(entries, expected, isSameEntry) {
@@ -88,6 +89,10 @@ func TestRecordsInAPayloadAreNotReplayedAfterTheSaltIsLost(t *testing.T) {
 		offset := index * recordHeaderSize
 		recordHeader{recordType: recordEntry}.encode((*[recordHeaderSize]byte)(data[pageSize+offset:]), 7, uint32(offset))
 	}
+	if cipher := encryptedfs.GetStoredFile(require.Value(applyTestFormat(disk).Open(log.GetSegmentPath(1)))).Cipher; cipher != nil {
+		imitation := data[pageSize:][:3*recordHeaderSize]
+		cipher.XORKeyStreamAt(imitation, imitation, pageSize)
+	}
 	if entries, err := openAndReplay(t, disk); !errors.Is(err, ErrCorrupt) || len(entries) > 0 {
 		t.Errorf("replayed %d entries with error %v, expected none and ErrCorrupt", len(entries), err)
 	}
@@ -97,7 +102,7 @@ func TestRestartsReleasePreallocatedSpace(t *testing.T) {
 	disk := &faultinject.Disk{FS: vfs.Default, Faults: new(faultinject.DiskFaults), Directory: t.TempDir()}
 	var usedBytes []int64
 	for range 6 {
-		require.NoError(t, openLog(t, Options{FS: disk, Directory: disk.Directory, OnFatal: func(err error) { t.Error(err) }}).Close())
+		require.NoError(t, openLog(t, Options{FS: applyTestFormat(disk), Directory: disk.Directory, OnFatal: func(err error) { t.Error(err) }}).Close())
 		usedBytes = append(usedBytes, disk.MeasureUsage())
 	}
 	if growth := usedBytes[len(usedBytes)-1] - usedBytes[0]; growth > 1<<20 {

@@ -10,6 +10,8 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/epochstore/epochstore/internal/storage/encryptedfs"
 )
 
 const (
@@ -19,6 +21,8 @@ const (
 	pageSize = 4 << 10
 	// sectorSize is the smallest unit that a power loss can leave unwritten.
 	sectorSize = 512
+	// minDecryptionSize spreads the cost of starting a keystream. A scan of headers decrypts no more of each record.
+	minDecryptionSize = 1 << 10
 )
 
 // segmentScanner reads the records of a segment file through a moving window.
@@ -26,10 +30,12 @@ const (
 type segmentScanner struct {
 	id, salt uint32
 	size     int
-	file     vfs.File
+	file     encryptedfs.StoredFile
 
-	window          []byte
+	window          []byte // As the disk has it.
 	windowOffset    int
+	plaintext       []byte // A decrypted part of the window.
+	plaintextOffset int
 	unreadablePages map[int]bool // By page number. A failing read can take seconds, so none is repeated.
 	// readError is a failure other than EIO. It makes the file appear to end, and voids the result of the scan.
 	readError error
@@ -42,14 +48,20 @@ func (s *segmentSet) scanSegment(segment Segment, scan func(*segmentScanner) err
 	if err != nil {
 		return err
 	}
-	scanner := &segmentScanner{id: segment.ID, size: int(segment.Size), file: file, unreadablePages: map[int]bool{}}
-	if err = scanner.loadSalt(); err == nil {
+	return errors.Join(scanFile(file, segment, scan), file.Close())
+}
+
+// scanFile is scanSegment for the open file of segment.
+func scanFile(file vfs.File, segment Segment, scan func(*segmentScanner) error) error {
+	scanner := &segmentScanner{id: segment.ID, size: int(segment.Size), file: encryptedfs.GetStoredFile(file), unreadablePages: map[int]bool{}}
+	err := scanner.loadSalt()
+	if err == nil {
 		err = scan(scanner)
 	}
 	if scanner.readError != nil {
 		err = fmt.Errorf("read segment %d: %w", segment.ID, scanner.readError)
 	}
-	return errors.Join(err, file.Close())
+	return err
 }
 
 // loadSalt takes the salt from the segment's header. If that is damaged, it derives the salt from a record's checksum.
@@ -104,6 +116,26 @@ func (s *segmentScanner) searchForSalt() (found bool) {
 
 // read returns length bytes at offset, which are valid until the next call, or nil if the file ends before.
 func (s *segmentScanner) read(offset, length int) []byte {
+	stored := s.readStored(offset, length)
+	if stored == nil || s.file.Cipher == nil {
+		return stored
+	}
+	if offset < s.plaintextOffset || offset+length > s.plaintextOffset+len(s.plaintext) {
+		ciphertext := s.window[offset-s.windowOffset:]
+		size := min(max(length, minDecryptionSize), len(ciphertext))
+		s.plaintext, s.plaintextOffset = slices.Grow(s.plaintext[:0], size)[:size], offset
+		s.file.Cipher.XORKeyStreamAt(s.plaintext, ciphertext[:size], int64(offset))
+		for partOffset, partLength := range splitAtPages(offset, offset+size) {
+			if s.unreadablePages[partOffset/pageSize] {
+				clear(s.plaintext[partOffset-offset:][:partLength])
+			}
+		}
+	}
+	return s.plaintext[offset-s.plaintextOffset:][:length:length]
+}
+
+// readStored is read without decryption.
+func (s *segmentScanner) readStored(offset, length int) []byte {
 	if offset+length > s.size || s.readError != nil {
 		return nil
 	}
@@ -153,9 +185,14 @@ func splitAtPages(start, end int) iter.Seq2[int, int] {
 	}
 }
 
-// parseHeader returns the record header at offset, if there is a valid one.
+// parseHeader returns the record header at offset, if there is a valid one. The end record of completeSegment is never encrypted.
 func (s *segmentScanner) parseHeader(offset int) (recordHeader, bool) {
-	return parseRecordHeader(s.read(offset, recordHeaderSize), s.salt, uint32(offset))
+	header, isValid := parseRecordHeader(s.read(offset, recordHeaderSize), s.salt, uint32(offset))
+	if isValid || s.file.Cipher == nil {
+		return header, isValid
+	}
+	header, isValid = parseRecordHeader(s.readStored(offset, recordHeaderSize), s.salt, uint32(offset))
+	return header, isValid && header.recordType == recordEnd
 }
 
 // parsePayload returns the payload of the record at offset, or nil if the file ends within it, and whether it is intact.
@@ -212,7 +249,7 @@ func (s *segmentScanner) findTail(tail int) int {
 // hasUnwrittenSector reports whether a sector that overlaps [start, end) holds only zeros from start on, as a torn write leaves it.
 func (s *segmentScanner) hasUnwrittenSector(start, end int) bool {
 	for offset := start; offset < end; offset += sectorSize - offset%sectorSize {
-		if len(bytes.TrimLeft(s.read(offset, min(sectorSize-offset%sectorSize, s.size-offset)), "\x00")) == 0 {
+		if len(bytes.TrimLeft(s.readStored(offset, min(sectorSize-offset%sectorSize, s.size-offset)), "\x00")) == 0 {
 			return true
 		}
 	}

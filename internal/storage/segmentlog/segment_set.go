@@ -143,7 +143,27 @@ func (s *segmentSet) read(id, offset uint32, destination []byte) error {
 	return err
 }
 
+// acquireReader opens a file without the mutex, because that reads its encryption header, and the writer needs the mutex.
 func (s *segmentSet) acquireReader(id uint32) (*segmentReader, error) {
+	if reader, err := s.findOrAddReader(id, nil); reader != nil || err != nil {
+		return reader, err
+	}
+	file, openError := s.fs.Open(s.getPath(id))
+	if openError != nil {
+		file = nil
+	}
+	reader, err := s.findOrAddReader(id, file)
+	if file != nil && (reader == nil || reader.file != file) {
+		_ = file.Close() // It was not read.
+	}
+	if reader == nil {
+		return nil, cmp.Or(err, openError)
+	}
+	return reader, nil
+}
+
+// findOrAddReader returns a reference to the reader of segment id. If there is none, it adds one for file, unless that is nil.
+func (s *segmentSet) findOrAddReader(id uint32, file vfs.File) (*segmentReader, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.readers == nil {
@@ -154,9 +174,8 @@ func (s *segmentSet) acquireReader(id uint32) (*segmentReader, error) {
 		if _, exists := s.sizes[id]; !exists {
 			return nil, ErrSegmentRemoved
 		}
-		file, err := s.fs.Open(s.getPath(id))
-		if err != nil {
-			return nil, err
+		if file == nil {
+			return nil, nil
 		}
 		// Map iteration starts at a random element, which makes this random eviction.
 		for evictedID := range s.readers {

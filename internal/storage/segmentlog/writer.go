@@ -131,6 +131,7 @@ func (w *writer) writeExtents() error {
 			if err := w.startSegment(segment, extent.data[:segmentHeaderSize]); err != nil {
 				return err
 			}
+			extent.data, offset = extent.data[segmentHeaderSize:], segmentHeaderSize // An encrypted file cannot be overwritten.
 		}
 		w.preallocateSpace(int64(offset) + int64(len(extent.data)))
 		if _, err := w.file.WriteAt(extent.data, int64(offset)); err != nil {

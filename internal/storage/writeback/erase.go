@@ -2,6 +2,7 @@ package writeback
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/base/wait"
 	"github.com/epochstore/epochstore/internal/storage/atomicfile"
+	"github.com/epochstore/epochstore/internal/storage/encryptedfs"
 )
 
 // compactionStepBytes is the part of the lowest level that one manual compaction rewrites. It bounds
@@ -81,10 +83,15 @@ func (s *Store) listSSTables() ([]pebble.SSTableInfo, error) {
 
 // rewriteUnmergedSSTables rewrites the sstables that still have a sequence number up to lastSequence. A merge into
 // the lowest level zeroes those. So such an sstable was moved there with its deletions, or kept old values for a snapshot.
+// It also rewrites those that the current data key does not encrypt.
 func (s *Store) rewriteUnmergedSSTables(ctx context.Context, lastSequence pebble.SeqNum) error {
 	tables, err := s.listSSTables()
 	for _, table := range tables {
-		if err == nil && table.LargestSeqNum > 0 && table.LargestSeqNum <= lastSequence {
+		isDue := table.LargestSeqNum > 0 && table.LargestSeqNum <= lastSequence
+		if err == nil && !isDue {
+			isDue, err = encryptedfs.IsOutdated(s.options.FS, s.options.FS.PathJoin(s.options.Directory, getSSTableName(&table)))
+		}
+		if err == nil && isDue {
 			key := table.Smallest.UserKey
 			if err = s.rewriteKey(key); err == nil {
 				err = s.database.Compact(ctx, key, makeSuccessor(key), false)
@@ -119,6 +126,11 @@ func (s *Store) rewriteKey(key []byte) error {
 func (s *Store) removeObsoleteFiles(ctx context.Context) error {
 	fs, directory := s.options.FS, s.options.Directory
 	obsolete, err := fs.List(directory)
+	for _, name := range obsolete {
+		if isOptionsFile(name) { // Pebble never reads it again, and it may be under an earlier data key.
+			err = errors.Join(err, fs.Remove(fs.PathJoin(directory, name)))
+		}
+	}
 	obsolete = slices.DeleteFunc(obsolete, func(name string) bool {
 		return name == flushFileName || !isManifest(name) && !strings.HasSuffix(name, ".sst")
 	})

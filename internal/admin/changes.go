@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/epochstore/epochstore/internal/feed"
 	"github.com/epochstore/epochstore/internal/feed/feedrpc"
 	"github.com/epochstore/epochstore/internal/gateway"
+	"github.com/epochstore/epochstore/internal/network/pki"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -41,7 +43,8 @@ type ChangesQuery struct {
 
 // ServeFeeds makes a node answer Client.StartFeed and Client.ReadChanges.
 func ServeFeeds(t *transport.Transport, objects *gateway.Gateway) {
-	transport.HandleJSON(t, methodStartFeed, transport.AccessOperator, func(ctx context.Context, _ topology.NodeID, bucket string) (struct{}, error) {
+	start := transport.Action[string]{Name: "start_feed", Role: pki.RoleManage, IsRepetitive: true, FormatArguments: strconv.Quote}
+	transport.HandleAction(t, methodStartFeed, start, func(ctx context.Context, _ topology.NodeID, bucket string) (struct{}, error) {
 		return struct{}{}, markFeedRefusal(objects.StartFeed(ctx, bucket))
 	})
 	transport.HandleJSON(t, methodReadChanges, transport.AccessOperator, func(ctx context.Context, _ topology.NodeID, query ChangesQuery) (*feed.Response, error) {

@@ -37,7 +37,7 @@ func (s *Server) handleHeldCopies() {
 		return led.ListHeld(request.Epochs.First, request.Epochs.Last, request.Prefix, request.From)
 	})
 	handleShard(s, methodFindUndoSources, findUndoSources)
-	handleShard(s, methodPauseEviction, func(_ context.Context, led ledShard, _ struct{}) (struct{}, error) {
+	handleShardAction(s, methodPauseEviction, "pause_eviction", func(_ context.Context, led ledShard, _ struct{}) (struct{}, error) {
 		led.PauseEviction(time.Now())
 		return struct{}{}, nil
 	})

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/epochstore/epochstore/internal/bucket/policy"
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/gateway"
+	"github.com/epochstore/epochstore/internal/network/pki"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/s3"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -78,7 +80,10 @@ func (s *snapshot) selectPurgeNode(overridesPolicy bool) (topology.NodeID, error
 
 // ServePurges makes a node answer Client.PurgePrefix.
 func ServePurges(t *transport.Transport, objects *gateway.Gateway, control *controlrpc.Client) {
-	transport.HandleJSON(t, methodPurgePrefix, transport.AccessOperator, func(ctx context.Context, _ topology.NodeID, request purgeRequest) (struct{}, error) {
+	action := transport.Action[purgeRequest]{Name: "purge", Role: pki.RoleDestroy, FormatArguments: func(request purgeRequest) string {
+		return fmt.Sprintf("bucket=%q prefix_sha256=%x override_policy=%t", request.Bucket, sha256.Sum256([]byte(request.Prefix)), request.OverridesPolicy)
+	}}
+	transport.HandleAction(t, methodPurgePrefix, action, func(ctx context.Context, _ topology.NodeID, request purgeRequest) (struct{}, error) {
 		bucket, err := objects.ResolveOperatorBucket(ctx, request.Bucket)
 		if err == nil && !request.OverridesPolicy {
 			bucket.Authorizer = purgeAuthorizer{control}

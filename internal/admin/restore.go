@@ -6,9 +6,17 @@ import (
 	"fmt"
 
 	"github.com/epochstore/epochstore/internal/gateway"
+	"github.com/epochstore/epochstore/internal/network/pki"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/topology"
 )
+
+var restoreAction = transport.Action[gateway.Restoration]{
+	Name: "restore_objects", Role: pki.RoleManage, IsRepetitive: true,
+	FormatArguments: func(request gateway.Restoration) string {
+		return fmt.Sprintf("bucket=%q overwrite=%t", request.Bucket, request.Overwrite)
+	},
+}
 
 func (s *Server) restoreObject(ctx context.Context, _ topology.NodeID, request gateway.Restoration) (gateway.WriteResult, error) {
 	if s.options.RestoreObject == nil {

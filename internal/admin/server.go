@@ -12,6 +12,7 @@ import (
 	"github.com/epochstore/epochstore/internal/maintenance/encryption"
 	"github.com/epochstore/epochstore/internal/maintenance/erasure"
 	"github.com/epochstore/epochstore/internal/multiraft"
+	"github.com/epochstore/epochstore/internal/network/pki"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/operator"
@@ -91,7 +92,7 @@ func NewServer(options ServerOptions) *Server {
 	})
 	s.handleDrainList()
 	transport.HandleJSON(options.Transport, operator.MethodReadReplica, transport.AccessOperator, s.readReplica)
-	transport.HandleJSON(options.Transport, methodRestoreObject, transport.AccessOperator, s.restoreObject)
+	transport.HandleAction(options.Transport, methodRestoreObject, restoreAction, s.restoreObject)
 	handleShard(s, methodDigestRange, func(ctx context.Context, led ledShard, keys keyRange) (*rangeDigest, error) {
 		return digestRange(ctx, led, keys)
 	})
@@ -100,7 +101,7 @@ func NewServer(options ServerOptions) *Server {
 	})
 	s.handleRecordings()
 	handleShard(s, methodReadUsage, readUsagePage)
-	handleShard(s, methodRepairKey, func(ctx context.Context, led ledShard, key object.Key) (struct{}, error) {
+	handleShardAction(s, methodRepairKey, "repair_keys", func(ctx context.Context, led ledShard, key object.Key) (struct{}, error) {
 		return struct{}{}, options.Replication.Repair(ctx, led.id, key)
 	})
 	s.handleBodyChecks()
@@ -120,14 +121,23 @@ func handleShard[Input, Output any](s *Server, method transport.Method, handler 
 }
 
 func handleShardWithAccess[Input, Output any](s *Server, method transport.Method, access transport.Access, handler func(context.Context, ledShard, Input) (Output, error)) {
-	transport.HandleJSON(s.options.Transport, method, access,
-		func(ctx context.Context, _ topology.NodeID, request shardRequest[Input]) (output Output, err error) {
-			confirmed := confirmLeadership(ctx, s.options.Host.GetGroup(multiraft.GroupID(request.Shard)))
-			if len(confirmed) == 0 {
-				return output, errNotLeader
-			}
-			return handler(ctx, confirmed[0], request.Input)
-		})
+	transport.HandleJSON(s.options.Transport, method, access, newShardHandler(s, handler))
+}
+
+// handleShardAction is handleShard for a method that changes something. It needs pki.RoleManage.
+func handleShardAction[Input, Output any](s *Server, method transport.Method, name string, handler func(context.Context, ledShard, Input) (Output, error)) {
+	action := transport.Action[shardRequest[Input]]{Name: name, Role: pki.RoleManage, IsRepetitive: true}
+	transport.HandleAction(s.options.Transport, method, action, newShardHandler(s, handler))
+}
+
+func newShardHandler[Input, Output any](s *Server, handler func(context.Context, ledShard, Input) (Output, error)) func(context.Context, topology.NodeID, shardRequest[Input]) (Output, error) {
+	return func(ctx context.Context, _ topology.NodeID, request shardRequest[Input]) (output Output, err error) {
+		confirmed := confirmLeadership(ctx, s.options.Host.GetGroup(multiraft.GroupID(request.Shard)))
+		if len(confirmed) == 0 {
+			return output, errNotLeader
+		}
+		return handler(ctx, confirmed[0], request.Input)
+	}
 }
 
 // confirmLeadership returns the shards among groups for which a quorum confirms

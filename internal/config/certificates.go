@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/network/pki"
 )
@@ -41,6 +42,16 @@ func (f *File) RenewCertificates() error {
 	return errors.Join(authority.Renew(f.GetCertificateDirectory()), f.issueIdentities(authority), f.reissueS3Certificate(authority))
 }
 
+// IssueOperatorCertificate writes the certificate and the key of a named operator to outputDirectory.
+// The certificate directory must hold the key of the authority.
+func (f *File) IssueOperatorCertificate(outputDirectory, name string, role pki.Role, lifetime time.Duration) (*pki.OperatorIdentity, error) {
+	authority, err := f.loadAuthority()
+	if err != nil {
+		return nil, err
+	}
+	return authority.SaveOperator(f.GetCertificateDirectory(), outputDirectory, name, role, lifetime)
+}
+
 func (f *File) loadAuthority() (*pki.Authority, error) {
 	authority, err := pki.LoadAuthority(f.GetCertificateDirectory())
 	if err != nil {
@@ -51,7 +62,11 @@ func (f *File) loadAuthority() (*pki.Authority, error) {
 
 func (f *File) issueIdentities(authority *pki.Authority) error {
 	directory := f.GetCertificateDirectory()
-	err := authority.SaveIdentity(directory, pki.Operator)
+	var err error
+	operatorPath, _ := pki.GetPaths(directory, pki.Operator)
+	if current, _ := pki.LoadOperator(operatorPath); current == nil || current.Name == pki.Operator { // A named certificate stays.
+		err = authority.SaveIdentity(directory, pki.Operator)
+	}
 	for _, node := range f.Nodes {
 		err = errors.Join(err, authority.SaveIdentity(directory, node.Name.String(), node.getAdminHost()))
 	}

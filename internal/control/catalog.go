@@ -17,9 +17,10 @@ const maxCatalogTombstones = 4096
 type rowKind uint8
 
 const (
-	kindBucket    rowKind = iota // Named by Bucket.Name.
-	kindUser                     // Named by User.ID.
-	kindAccessKey                // Named by AccessKey.ID.
+	kindBucket     rowKind = iota // Named by Bucket.Name.
+	kindUser                      // Named by User.ID.
+	kindAccessKey                 // Named by AccessKey.ID.
+	kindAuditEntry                // Named by its class and its index in the ring buffer. It needs release.VersionSettledKeys.
 	rowKindCount
 )
 
@@ -33,10 +34,11 @@ type rowPosition struct {
 // catalogRow is immutable. It has the value of its Kind, or is a tombstone.
 type catalogRow struct {
 	rowPosition
-	Bucket    *Bucket    `json:"bucket,omitempty"`
-	User      *User      `json:"user,omitempty"`
-	AccessKey *AccessKey `json:"access_key,omitempty"`
-	// CreationRevision is set for a user or an access key that was created before Revision.
+	Bucket     *Bucket     `json:"bucket,omitempty"`
+	User       *User       `json:"user,omitempty"`
+	AccessKey  *AccessKey  `json:"access_key,omitempty"`
+	AuditEntry *AuditEntry `json:"audit_entry,omitempty"`
+	// CreationRevision is set for any value but a bucket that was created before Revision.
 	CreationRevision uint64 `json:"creation_revision,omitempty"`
 }
 
@@ -57,7 +59,7 @@ func newAccessKeyRow(key AccessKey) catalogRow {
 }
 
 func (r *catalogRow) isTombstone() bool {
-	return r.Bucket == nil && r.User == nil && r.AccessKey == nil
+	return r.Bucket == nil && r.User == nil && r.AccessKey == nil && r.AuditEntry == nil
 }
 
 // getSecondaryKey returns the owner of a bucket, the name of a user or the user of an access key.
@@ -67,6 +69,8 @@ func (r *catalogRow) getSecondaryKey() string {
 		return string(r.Bucket.Owner)
 	case r.User != nil:
 		return r.User.Name
+	case r.AuditEntry != nil:
+		return ""
 	}
 	return string(r.AccessKey.User)
 }
@@ -74,6 +78,9 @@ func (r *catalogRow) getSecondaryKey() string {
 // estimateSize returns the approximate length of the row's encoding.
 func (r *catalogRow) estimateSize() int {
 	const fixedSize = 300
+	if r.AuditEntry != nil {
+		return fixedSize + len(r.AuditEntry.Arguments) + len(r.AuditEntry.Reason)
+	}
 	if r.Bucket == nil {
 		return fixedSize
 	}
@@ -119,7 +126,7 @@ func hasLowerSecondaryKey(x, y *catalogRow) bool {
 	return cmp.Or(cmp.Compare(x.Kind, y.Kind), strings.Compare(x.getSecondaryKey(), y.getSecondaryKey()), strings.Compare(x.Name, y.Name)) < 0
 }
 
-// Catalog holds the buckets, users and access keys. It is immutable once
+// Catalog holds the buckets, users, access keys and the audit log. It is immutable once
 // published. Its successor shares all tree nodes that a change leaves alone.
 type Catalog struct {
 	rows    [rowKindCount]*btree.Map[string, *catalogRow]

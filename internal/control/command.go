@@ -47,6 +47,9 @@ var commandTypes = map[string]reflect.Type{
 	"revoke_access_key": reflect.TypeFor[RevokeAccessKey](),
 	"encrypt_secrets":   reflect.TypeFor[EncryptSecrets](),
 
+	"revoke_certificates":  reflect.TypeFor[RevokeCertificates](),
+	"record_audit_entries": reflect.TypeFor[RecordAuditEntries](),
+
 	"merge_catalog":       reflect.TypeFor[MergeCatalog](),
 	"merge_configuration": reflect.TypeFor[MergeConfiguration](),
 	"keep_revived_bucket": reflect.TypeFor[KeepRevivedBucket](),
@@ -104,6 +107,8 @@ type Submission struct {
 	Name      string          `json:"name"`
 	Arguments json.RawMessage `json:"arguments"`
 	Origin    Origin          `json:"origin,omitzero"`
+	// Actor is nil for a command that a node submits on its own behalf. The leader sets it for an operator.
+	Actor *Actor `json:"actor,omitempty"`
 }
 
 // NewSubmission encodes command.

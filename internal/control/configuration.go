@@ -15,6 +15,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/network/pki"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -113,6 +114,10 @@ type Configuration struct {
 	IsEncrypted bool `json:"is_encrypted,omitempty"`
 	// SecretsKeyID names the key that encrypts secrets. It is empty while a deployment of release 1.0.0 has none.
 	SecretsKeyID string `json:"secrets_key_id,omitempty"`
+
+	// CertificateRevocations only grows. AuditCounts holds the number of entries that each class has ever had.
+	CertificateRevocations []pki.Revocation      `json:"certificate_revocations,omitempty"`
+	AuditCounts            map[auditClass]uint64 `json:"audit_counts,omitempty"`
 
 	NotificationTargets map[string]*NotificationTarget `json:"notification_targets,omitempty"` // By name.
 

@@ -154,12 +154,8 @@ func (m *stateMachine) applyOnce(batch *rowstore.Batch, request *Submission, ter
 	if err != nil {
 		return RequestOutcome{}, err
 	}
-	var next *Configuration
-	refusal := m.state.Configuration.checkOrigin(command, request.Origin)
-	if refusal == nil {
-		next, refusal = m.state.Configuration.Apply(command, request.Time)
-	}
-	if refusal == nil {
+	next, refusal := m.state.Configuration.applyAudited(request, command)
+	if next != nil {
 		if m.state.Configuration.ClusterVersion >= release.VersionSettledKeys {
 			next.recordTerm(term)
 		}

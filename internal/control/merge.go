@@ -58,6 +58,7 @@ func (m MergeConfiguration) apply(c *Configuration, now time.Time) error {
 	}
 	c.mergeWitness(replaced)
 	c.mergeNotificationTargets(replaced)
+	c.addRevocations(replaced.CertificateRevocations...)
 	c.recordForcedConflicts(replaced, now)
 	if m.IsCatalogMerged {
 		c.MergedRevisions = c.MergedRevisions.addRevisions(replaced.getHistory()...)

@@ -22,11 +22,12 @@ func (r *catalogRow) getCreationRevision() uint64 {
 }
 
 // hasValueOf reports whether c has the bucket, user or access key of another catalog's row.
+// The name of an audit entry is only an index, so a merge knows an entry by the revision of its creation alone.
 func (c *Configuration) hasValueOf(row *catalogRow) bool {
 	if row.Bucket != nil {
 		return c.FindBucketByID(row.Bucket.ID) != nil
 	}
-	return !new(c.getRow(row.Kind, row.Name)).isTombstone()
+	return row.AuditEntry == nil && !new(c.getRow(row.Kind, row.Name)).isTombstone()
 }
 
 // hasDeleted reports whether c has had the value of another catalog's row, and no longer has it.
@@ -168,6 +169,8 @@ func (m MergeCatalog) apply(c *Configuration, _ time.Time) error {
 func (c *Configuration) addLostRow(lost lostRow) {
 	row, creationRevision := *lost.Row, lost.Row.getCreationRevision()
 	switch {
+	case row.AuditEntry != nil:
+		c.appendAuditEntry(*row.AuditEntry, creationRevision)
 	case row.User != nil:
 		c.addLostUser(*row.User, creationRevision)
 	case row.AccessKey != nil:

@@ -9,6 +9,7 @@ import (
 	"github.com/epochstore/epochstore/internal/base/wait"
 	"github.com/epochstore/epochstore/internal/maintenance/erasure"
 	"github.com/epochstore/epochstore/internal/multiraft"
+	"github.com/epochstore/epochstore/internal/network/pki"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/operator"
 	"github.com/epochstore/epochstore/internal/scheduler"
@@ -35,7 +36,8 @@ func (n *Node) startErasure() error {
 		Logger:          n.options.Logger,
 	})
 	n.stopLater(n.erasure.Close)
-	transport.HandleJSON(n.transport, operator.MethodCompactNode, transport.AccessOperator, n.handleCompactNode)
+	action := transport.Action[map[topology.ShardID]uint64]{Name: "compact_node", Role: pki.RoleManage, IsRepetitive: true}
+	transport.HandleAction(n.transport, operator.MethodCompactNode, action, n.handleCompactNode)
 	return nil
 }
 

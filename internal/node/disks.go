@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"strconv"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,6 +16,7 @@ import (
 	"github.com/epochstore/epochstore/internal/base/wait"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
+	"github.com/epochstore/epochstore/internal/network/pki"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/operator"
 	"github.com/epochstore/epochstore/internal/pack/disk"
@@ -68,7 +70,8 @@ func (n *Node) openDisks() {
 		stop()
 		following.Wait()
 	})
-	transport.HandleJSON(n.transport, operator.MethodOpenDisk, transport.AccessOperator, n.handleOpenDisk)
+	action := transport.Action[string]{Name: "open_disk", Role: pki.RoleManage, FormatArguments: strconv.Quote}
+	transport.HandleAction(n.transport, operator.MethodOpenDisk, action, n.handleOpenDisk)
 }
 
 // openConfiguredDisk formats directory only if it has never had a disk. Otherwise an empty one is a mount point without its

@@ -4,10 +4,12 @@ import (
 	"context"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/network/pki"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/operator"
 	"github.com/epochstore/epochstore/internal/pack"
 	"github.com/epochstore/epochstore/internal/pack/packing"
+	"github.com/epochstore/epochstore/internal/topology"
 )
 
 func (n *Node) startPacking() error {
@@ -23,7 +25,8 @@ func (n *Node) startPacking() error {
 		Logger:           n.options.Logger,
 	})
 	n.stopLater(n.packing.Close)
-	transport.HandleJSON(n.transport, operator.MethodCompactShard, transport.AccessOperator, n.handleCompactShard)
+	action := transport.Action[topology.ShardID]{Name: "compact_shards", Role: pki.RoleManage, IsRepetitive: true}
+	transport.HandleAction(n.transport, operator.MethodCompactShard, action, n.handleCompactShard)
 	return nil
 }
 

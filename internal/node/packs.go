@@ -2,11 +2,13 @@ package node
 
 import (
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/network/pki"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/operator"
 	"github.com/epochstore/epochstore/internal/pack/fragments"
 	"github.com/epochstore/epochstore/internal/pack/packstore"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
+	"github.com/epochstore/epochstore/internal/topology"
 )
 
 // startPackStore opens the pack disks and serves them to the cluster. No disk can prevent the start.
@@ -45,6 +47,7 @@ func (n *Node) startFragmentMaintenance(router *shardrpc.Router, server *shardrp
 		Logger:    n.options.Logger,
 	})
 	n.stopLater(n.fragments.Close)
-	transport.HandleJSON(n.transport, operator.MethodScrubDisk, transport.AccessOperator, n.handleScrubDisk)
+	action := transport.Action[topology.DiskID]{Name: "scrub_disk", Role: pki.RoleManage, FormatArguments: topology.DiskID.String}
+	transport.HandleAction(n.transport, operator.MethodScrubDisk, action, n.handleScrubDisk)
 	transport.HandleJSON(n.transport, operator.MethodCountBlockingFragments, transport.AccessOperator, n.handleCountBlockingFragments)
 }

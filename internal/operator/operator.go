@@ -68,7 +68,7 @@ func (o *Operator) WaitUntil(ctx context.Context, condition func(*control.Config
 		if err == nil && condition(configuration) {
 			return configuration, nil
 		}
-		if wait.Sleep(ctx, pollInterval) != nil {
+		if errors.Is(err, transport.ErrNotAuthorized) || wait.Sleep(ctx, pollInterval) != nil {
 			return nil, errors.Join(context.Cause(ctx), err)
 		}
 	}

@@ -3,13 +3,14 @@ package operator
 import (
 	"context"
 	"errors"
-	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/base/wait"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/network/pki"
+	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -58,17 +59,21 @@ func (o *Operator) Revoke(ctx context.Context, command control.Command) (Revocat
 		return Revocation{}, err
 	}
 	committedAt := time.Now()
-	leases, cancel := context.WithDeadline(ctx, committedAt.Add(controlrpc.LeaseExpiry))
+	unreachable := o.enforceConfiguration(ctx, configuration, configuration.ListNodeIDs(topology.Clusters[:]...))
+	if len(unreachable) == 0 {
+		return Revocation{UnreachableNodes: unreachable}, nil
+	}
+	return Revocation{UnreachableNodes: unreachable, ReadsEndAt: committedAt.Add(controlrpc.RevocationDelay)}, ctx.Err()
+}
+
+// enforceConfiguration offers configuration to nodes until all have adopted it or their leases have expired. It returns those that have not.
+func (o *Operator) enforceConfiguration(ctx context.Context, configuration *control.Configuration, nodes []topology.NodeID) []topology.NodeID {
+	leases, cancel := context.WithTimeout(ctx, controlrpc.LeaseExpiry)
 	defer cancel()
-	remaining := configuration.ListNodeIDs(topology.Clusters[:]...)
 	for {
-		confirmed := o.Exchange(leases, remaining, configuration)
-		remaining = slices.DeleteFunc(remaining, func(node topology.NodeID) bool { return slices.Contains(confirmed, node) })
-		if len(remaining) == 0 {
-			return Revocation{UnreachableNodes: remaining}, nil
-		}
-		if wait.Sleep(leases, pollInterval) != nil {
-			return Revocation{UnreachableNodes: remaining, ReadsEndAt: committedAt.Add(controlrpc.RevocationDelay)}, ctx.Err()
+		nodes = control.SubtractNodes(nodes, o.Exchange(leases, nodes, configuration))
+		if len(nodes) == 0 || wait.Sleep(leases, pollInterval) != nil {
+			return nodes
 		}
 	}
 }
@@ -79,8 +84,17 @@ func (o *Operator) AllowClusterStaleReads(ctx context.Context, cluster topology.
 	o.Exchange(ctx, o.GetConfiguration().ListNodeIDs(cluster), nil)
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	answered := controlrpc.CallNodes(o.GetConfiguration().ListNodeIDs(cluster), func(node topology.NodeID) error { return o.AllowStaleReads(ctx, node) })
-	if len(answered) == 0 {
+	var refusal atomic.Pointer[error]
+	answered := controlrpc.CallNodes(o.GetConfiguration().ListNodeIDs(cluster), func(node topology.NodeID) error {
+		err := o.AllowStaleReads(ctx, node)
+		if errors.Is(err, transport.ErrNotAuthorized) {
+			refusal.Store(&err)
+		}
+		return err
+	})
+	if len(answered) == 0 && refusal.Load() != nil {
+		return nil, *refusal.Load()
+	} else if len(answered) == 0 {
 		return nil, errors.New("no node of cluster " + cluster.String() + " is reachable")
 	}
 	return answered, nil

@@ -6,6 +6,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/base/wait"
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/network/pki"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -25,7 +26,10 @@ func (r *Remote) PermitBootstrap(ctx context.Context, nodes []topology.NodeID) [
 	})
 }
 
-func (c *Client) handlePermitBootstrap(context.Context, topology.NodeID, struct{}) (struct{}, error) {
+func (c *Client) handlePermitBootstrap(ctx context.Context, _ topology.NodeID, _ struct{}) (struct{}, error) {
+	if err := c.transport.RequireRole(ctx, pki.RoleManage, "bootstrap", ""); err != nil {
+		return struct{}{}, err
+	}
 	wait.Notify(c.onBootstrapPermission)
 	return struct{}{}, nil
 }

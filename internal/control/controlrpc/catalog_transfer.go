@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/network/pki"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -129,13 +130,18 @@ func (r *Remote) DownloadCatalog(ctx context.Context) (*control.Configuration, e
 	}
 }
 
-func (c *Client) handleFetchCatalog(_ context.Context, _ topology.NodeID, cursor control.CatalogCursor) (control.CatalogPage, error) {
+func (c *Client) handleFetchCatalog(ctx context.Context, _ topology.NodeID, cursor control.CatalogCursor) (control.CatalogPage, error) {
 	configuration := c.GetConfiguration()
 	// The leader announces what its replica has applied, which it may not have adopted yet.
 	if applied := c.applied.Load(); applied != nil && applied.Revision >= configuration.Revision {
 		configuration = applied
 	} else if configuration.IsRetired(c.self) {
 		return control.CatalogPage{}, ErrRetired
+	}
+	if configuration.HasPlaintextSecrets() {
+		if err := c.transport.RequireRole(ctx, pki.RoleManage, "read_plaintext_secrets", ""); err != nil {
+			return control.CatalogPage{}, err
+		}
 	}
 	return configuration.ReadCatalogPage(cursor, control.CatalogPageSize), nil
 }

@@ -96,6 +96,7 @@ type Client struct {
 	lastMerge           completedMerge // Guarded by adoptLock.
 	inheritedWatermarks atomic.Pointer[control.NodeWatermarks]
 	voterMarks          receivedVoterMarks
+	outbox              auditOutbox
 
 	renewalCount        atomic.Uint64
 	renewalFailureCount atomic.Uint64
@@ -161,6 +162,7 @@ func OpenClient(options ClientOptions) (*Client, error) {
 	c.onUnknownSource = c.addOfferedPeers
 	c.lease.Store(new(leaseState{site: c.self.GetSite(), startedAt: time.Now(), changed: make(chan struct{})}))
 	c.setLeaseConfiguration(known)
+	c.openOutbox()
 	return c, nil
 }
 
@@ -180,7 +182,8 @@ func (c *Client) Start(replicas LocalReplicas) {
 	transport.HandleJSON(c.transport, methodSealNode, transport.AccessNodes, c.handleSealNode)
 	transport.HandleJSON(c.transport, methodReportShards, transport.AccessAll, c.handleReportShards)
 	transport.HandleJSON(c.transport, methodFetchCatalog, transport.AccessAll, c.handleFetchCatalog)
-	transport.HandleJSON(c.transport, methodAllowStaleReads, transport.AccessOperator, c.handleAllowStaleReads)
+	transport.HandleJSON(c.transport, methodReadAuditLog, transport.AccessOperator, c.handleReadAuditLog)
+	transport.HandleAction(c.transport, methodAllowStaleReads, transport.Action[struct{}]{Name: "allow_stale_reads", Role: pki.RoleFailover}, c.handleAllowStaleReads)
 	transport.HandleJSON(c.transport, methodHoldUploads, transport.AccessOperator, c.handleHoldUploads)
 	transport.HandleJSON(c.transport, methodReadClock, transport.AccessNodes, c.handleReadClock)
 	transport.HandleJSON(c.transport, methodReadClockReference, transport.AccessNodes, c.handleReadClockReference)
@@ -200,6 +203,7 @@ func (c *Client) Start(replicas LocalReplicas) {
 	c.goroutines.Go(func() { c.joinSuccessors(ctx) })
 	c.goroutines.Go(func() { c.adoptRenewals(ctx) })
 	c.goroutines.Go(func() { c.sampleClocks(ctx) })
+	c.goroutines.Go(func() { c.submitAuditEntries(ctx) })
 	if c.options.SecretsKey != nil {
 		c.goroutines.Go(func() { c.encryptStoredSecrets(ctx) })
 	}
@@ -289,6 +293,9 @@ func (c *Client) handleExchange(ctx context.Context, from topology.NodeID, reque
 	if c.GetConfiguration().IsRetired(from) {
 		request.Configuration = nil
 	}
+	if err := c.authorizeOperatorOffer(ctx, request.Configuration); err != nil {
+		return exchangeMessage{}, err
+	}
 	err := c.adoptFrom(ctx, request.CatalogSource, request.Configuration)
 	if from == transport.Operator {
 		c.recordOperatorOffer(request.Configuration)
@@ -307,6 +314,9 @@ func (c *Client) handleExchange(ctx context.Context, from topology.NodeID, reque
 
 func (c *Client) handleReportShards(ctx context.Context, _ topology.NodeID, epoch object.Epoch) (NodeReport, error) {
 	if epoch != 0 {
+		if err := c.transport.RequireRole(ctx, pki.RoleFailover, "advance_epoch", ""); err != nil {
+			return NodeReport{}, err
+		}
 		c.replicas.AdvanceEpoch(ctx, epoch)
 	}
 	return c.getReport(), nil

@@ -135,7 +135,9 @@ func (r *Remote) readFromLeader(ctx context.Context, request readRequest) (leade
 		request.LogID, request.Term = known.GetLogID(), known.GetTerm()
 	}
 	answer := callLeader[readResponse](ctx, r, methodRead, request)
-	if answer.err != nil {
+	if errors.Is(answer.err, transport.ErrNotAuthorized) {
+		return answer, answer.err
+	} else if answer.err != nil {
 		return answer, control.ErrUnavailable
 	}
 	return answer, nil
@@ -289,6 +291,11 @@ func callLeader[Response any](ctx context.Context, r *Remote, method transport.M
 			case isFinalResponse(answer.err):
 				r.leader.Store(uint32(answer.voter))
 				return answer
+			case errors.Is(answer.err, transport.ErrNotAuthorized):
+				// Another voter may not know of the revocation yet, and may commit a submission.
+				if method != methodSubmit || len(outstanding) == 0 && !errors.Is(failure, control.ErrOutcomeUnknown) {
+					return answer
+				}
 			case !errors.Is(answer.err, control.ErrNotLeader) && !errors.Is(answer.err, transport.ErrNotSent):
 				failure = control.ErrOutcomeUnknown
 			}

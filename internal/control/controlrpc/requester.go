@@ -8,7 +8,7 @@ import (
 
 // Requester is the S3 client on whose behalf a command is submitted.
 type Requester struct {
-	AccessKeyID string // Empty if anonymous.
+	control.Actor
 	// AuthorizeChange returns an error unless the Configuration permits the command.
 	AuthorizeChange func(*control.Configuration) error
 }
@@ -21,10 +21,13 @@ func WithRequester(ctx context.Context, requester Requester) context.Context {
 }
 
 // authorizeSubmission checks the Requester of ctx against known, the Configuration of request.Origin, and adds
-// its access key to that Origin. The steps that finish or undo a requester's command need no permission.
+// its access key to that Origin, and makes it the Actor. The steps that finish or undo a requester's command need no permission.
 func authorizeSubmission(ctx context.Context, request *control.Submission, known *control.Configuration) error {
 	requester, found := ctx.Value(requesterKey{}).(Requester)
-	if !found || !request.IsWindowed() {
+	if !found {
+		return nil
+	}
+	if request.Actor = &requester.Actor; !request.IsWindowed() {
 		return nil
 	}
 	request.Origin.AccessKeyID = requester.AccessKeyID

@@ -14,6 +14,7 @@ import (
 	"github.com/epochstore/epochstore/internal/base/wait"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/multiraft"
+	"github.com/epochstore/epochstore/internal/network/pki"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/release"
@@ -58,7 +59,8 @@ func NewServer(client *Client, host *multiraft.Host) *Server {
 	transport.HandleJSON(client.transport, methodGetInventory, transport.AccessOperator, func(context.Context, topology.NodeID, struct{}) (multiraft.Inventory, error) {
 		return host.GetInventory()
 	})
-	transport.HandleJSON(client.transport, methodConfirmWithoutVoter, transport.AccessOperator, s.handleConfirmWithoutVoter)
+	confirmation := transport.Action[topology.NodeID]{Name: "resume_shards", Role: pki.RoleDestroy, IsRepetitive: true, FormatArguments: topology.NodeID.String}
+	transport.HandleAction(client.transport, methodConfirmWithoutVoter, confirmation, s.handleConfirmWithoutVoter)
 	return s
 }
 
@@ -96,6 +98,9 @@ func (s *Server) commitFirstWatermarks(ctx context.Context, newShards []multiraf
 }
 
 func (s *Server) handleRead(ctx context.Context, from topology.NodeID, request readRequest) (readResponse, error) {
+	if from == transport.Operator { // The other fields change the leader's state.
+		request = readRequest{Revision: request.Revision}
+	}
 	s.recordCommittedRevision(from, request)
 	group, err := s.getSeededGroup(ctx)
 	if err != nil {
@@ -180,6 +185,12 @@ func (s *Server) handleSubmit(ctx context.Context, _ topology.NodeID, request co
 	if err := control.GetState(group).Configuration.ValidateSubmission(&request); err != nil {
 		return nil, err
 	}
+	if !group.GetStatus().IsLeader && transport.GetCaller(ctx) != nil { // Otherwise every voter would audit a refusal.
+		return nil, control.ErrNotLeader
+	}
+	if err := s.client.authorizeOperatorSubmission(ctx, &request); err != nil {
+		return nil, err
+	}
 	if err := s.checkVersionSupport(control.GetState(group).Configuration, request.GetRaisedVersion()); err != nil {
 		return nil, err
 	}
@@ -189,10 +200,14 @@ func (s *Server) handleSubmit(ctx context.Context, _ topology.NodeID, request co
 		return nil, control.ErrNotLeader // A refusal would be final, but an earlier leader may have logged the request.
 	}
 	err = proposeEntry(ctx, group, control.LogEntry{Submission: &request})
-	if leaveWindow(); err != nil {
+	leaveWindow()
+	configuration := control.GetState(group).Configuration
+	if err != nil {
+		if transport.GetCaller(ctx) != nil {
+			_ = s.client.Adopt(configuration) // It has the audit entry of a refusal. adoptApplied reports a failure.
+		}
 		return nil, err
 	}
-	configuration := control.GetState(group).Configuration
 	if s.client.Adopt(configuration) != nil {
 		return nil, control.ErrOutcomeUnknown
 	}

@@ -86,8 +86,9 @@ func (c *Client) forgetSuccessor(adopted *control.Configuration) error {
 
 // setPeers lets the transport reach the members of known, of the successor and of a newer offered Configuration.
 func (c *Client) setPeers(known *control.Configuration) {
-	nodes := slices.Concat(known.Nodes, c.listBootstrapNodes(known))
+	nodes, revocations := slices.Concat(known.Nodes, c.listBootstrapNodes(known)), known.CertificateRevocations
 	if successor := c.successor.Load(); successor != nil && successor.GetGeneration() > known.GetGeneration() {
+		revocations = slices.Concat(revocations, successor.CertificateRevocations)
 		nodes = slices.Concat(nodes, slices.DeleteFunc(slices.Clone(successor.Nodes), func(node topology.Node) bool { return known.IsMember(node.ID) }))
 	}
 	if c.offered != nil && c.offered.Revision > known.Revision {
@@ -100,6 +101,7 @@ func (c *Client) setPeers(known *control.Configuration) {
 	c.options.Transport.SetHistoryID(known.GetHistoryID())
 	c.options.Transport.SetNodes(nodes)
 	c.options.Transport.SetRetiredNodes(known.Retired)
+	c.options.Transport.SetRevocations(revocations)
 }
 
 // joinSuccessors joins each successor that the node learns of, until ctx ends.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/base/wait"
+	"github.com/epochstore/epochstore/internal/network/pki"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -46,6 +47,9 @@ func (r *Remote) HoldUploads(ctx context.Context) {
 }
 
 func (c *Client) handleHoldUploads(ctx context.Context, _ topology.NodeID, _ struct{}) (struct{}, error) {
+	if err := c.transport.RequireRole(ctx, pki.RoleFailover, "hold_uploads", ""); err != nil {
+		return struct{}{}, err
+	}
 	var previous *uploadHold
 	c.updateLease(func(state *leaseState) {
 		previous, state.uploadHold = state.uploadHold, &uploadHold{epoch: state.configuration.Epoch, deadline: time.Now().Add(UploadHoldDuration)}

@@ -39,7 +39,7 @@ func TestRevocationIsOrderedWithBucketChanges(t *testing.T) {
 			_, err := d.Revoke(t.Context(), control.RevokeAccessKey{ID: key.ID})
 			return err
 		}
-		ctx := controlrpc.WithRequester(t.Context(), controlrpc.Requester{AccessKeyID: key.ID, AuthorizeChange: revokeKey})
+		ctx := controlrpc.WithRequester(t.Context(), controlrpc.Requester{Actor: control.Actor{AccessKeyID: key.ID}, AuthorizeChange: revokeKey})
 		if err := d.getNode(a, 3).CreateBucket(ctx, control.CreateBucket{Name: "photos", Owner: key.User}); !errors.Is(err, control.ErrKeyRevoked) {
 			t.Errorf("CreateBucket returned %v, expected %v", err, control.ErrKeyRevoked)
 		}

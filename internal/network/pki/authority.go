@@ -63,13 +63,17 @@ func newMutualTLS(certificate tls.Certificate, roots *x509.CertPool) *tls.Config
 	}
 }
 
-func (a *Authority) issueIdentity(identity string, hosts ...string) (tls.Certificate, error) {
-	template := &x509.Certificate{
+func newIdentityTemplate(identity string) *x509.Certificate {
+	return &x509.Certificate{
 		Subject:     pkix.Name{CommonName: identity},
 		DNSNames:    []string{identity},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}
+}
+
+func (a *Authority) issueIdentity(identity string, hosts ...string) (tls.Certificate, error) {
+	template := newIdentityTemplate(identity)
 	addHosts(template, hosts)
 	return createCertificate(template, &a.certificate)
 }
@@ -105,7 +109,9 @@ func createCertificate(template *x509.Certificate, issuer *tls.Certificate) (tls
 		issuer = &tls.Certificate{Leaf: template, PrivateKey: key}
 	}
 	template.NotBefore = time.Now().Add(-backdating)
-	template.NotAfter = time.Now().Add(validity)
+	if template.NotAfter.IsZero() {
+		template.NotAfter = time.Now().Add(validity)
+	}
 	encoded, err := x509.CreateCertificate(rand.Reader, template, issuer.Leaf, key.Public(), issuer.PrivateKey)
 	if err != nil {
 		return tls.Certificate{}, fmt.Errorf("sign the certificate of %s: %w", template.Subject.CommonName, err)

@@ -26,6 +26,7 @@ type connection struct {
 	calls     callTable
 	hasSocket atomic.Bool                   // The dial has succeeded; the handshake may still run.
 	dialer    atomic.Pointer[dialerHistory] // Set by the handshake of an accepted connection.
+	caller    *Caller                       // Set by that handshake if the dialer is an operator.
 	// hasReceived is set by every socket read and cleared by the monitor.
 	hasReceived atomic.Bool
 	// isAwaitingBytes is set by every request and cleared by every socket read.

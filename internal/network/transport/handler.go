@@ -15,6 +15,7 @@ type Access uint8
 // The certificate kinds.
 const (
 	AccessNodes Access = 1 << iota
+	// AccessOperator admits every role. A method that changes anything needs HandleAction or Transport.RequireRole.
 	AccessOperator
 	// AccessRetired admits the nodes given to SetRetiredNodes, whose certificates
 	// stay valid. AccessAll does not include them.
@@ -74,6 +75,7 @@ func (t *Transport) dispatchRequest(method Method, request *Request) {
 		required = AccessRetired
 	}
 	switch {
+	case t.refuseInvalidCaller(request):
 	case !found:
 		request.sendRefusal(fmt.Errorf("node %s does not serve method %d", t.options.Self, method))
 	case registered.access&required == 0:
@@ -113,6 +115,9 @@ func (r *Request) ReplyError(err error) { r.sendResponse(frameError, encodeError
 func (r *Request) GetContext() context.Context {
 	if r.connection == nil {
 		return r.transport.context
+	}
+	if caller := r.connection.caller; caller != nil {
+		return context.WithValue(r.connection.context, callerKey{}, caller)
 	}
 	return r.connection.context
 }

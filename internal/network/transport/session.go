@@ -29,6 +29,8 @@ type session struct {
 	tls    *tls.Conn
 	socket *socket
 	peer   topology.NodeID
+	// operator is set if peer is Operator.
+	operator *pki.OperatorIdentity
 }
 
 func (t *Transport) newTLSConfig() *tls.Config {
@@ -63,8 +65,8 @@ func (s *session) handshake(ctx context.Context) (err error) {
 	if state.NegotiatedProtocol != protocolName {
 		return fmt.Errorf("peer does not speak wire format %q", protocolName)
 	}
-	if name := state.PeerCertificates[0].Subject.CommonName; name != pki.Operator {
-		s.peer, err = topology.ParseNodeID(name)
+	if s.operator = pki.ParseOperator(state.PeerCertificates[0]); s.operator == nil {
+		s.peer, err = topology.ParseNodeID(state.PeerCertificates[0].Subject.CommonName)
 	}
 	return err
 }
@@ -138,6 +140,9 @@ func (t *Transport) serveAccepted(c *connection, s *session) error {
 	if err := s.handshake(c.context); err != nil {
 		t.options.Logger.Debug("peer handshake failed", "address", s.socket.RemoteAddr(), "error", err)
 		return err
+	}
+	if s.operator != nil {
+		c.caller = &Caller{OperatorIdentity: *s.operator, Address: s.socket.RemoteAddr().String()}
 	}
 	c.dialer.Store(&dialerHistory{node: s.peer, historyID: historyID})
 	if err := t.checkDialerHistory(c); err != nil {

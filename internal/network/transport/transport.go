@@ -17,11 +17,12 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/epochstore/epochstore/internal/network/pki"
 	"github.com/epochstore/epochstore/internal/network/rawsocket"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-// Operator is the identity of a process that holds the operator certificate.
+// Operator is the identity of a process that holds an operator certificate.
 const Operator topology.NodeID = 0
 
 // MaxPayloadSize is the largest payload of a message, a call or a reply.
@@ -102,6 +103,9 @@ type Transport struct {
 	handlers     atomic.Pointer[map[Method]registration]
 	retiredNodes atomic.Pointer[map[topology.NodeID]bool]
 
+	revocations atomic.Pointer[[]pki.Revocation]
+	auditor     func(OperatorEvent)
+
 	historyID      atomic.Pointer[string]
 	foreignDialers sync.Map // Maps each refused dialerHistory to the time.Time of its last refusal.
 
@@ -132,6 +136,8 @@ func New(options Options) (*Transport, error) {
 	t.handlers.Store(&map[Method]registration{})
 	t.SetNodes(options.Nodes)
 	t.SetRetiredNodes(nil)
+	t.SetRevocations(nil)
+	t.SetAuditor(func(OperatorEvent) {})
 	t.registerRelay()
 	t.Handle(methodPiece, receivePiece)
 	t.Handle(methodAssemble, t.assembleRequest)

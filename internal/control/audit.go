@@ -35,6 +35,7 @@ type Actor struct {
 	Serial      string `json:"certificate_serial,omitempty"`
 	User        string `json:"user,omitempty"`
 	AccessKeyID string `json:"access_key_id,omitempty"`
+	Session     string `json:"session,omitempty"`
 	Address     string `json:"address,omitempty"`
 }
 

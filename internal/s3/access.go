@@ -60,7 +60,7 @@ func (a access) applyLimit(bucket gateway.Bucket, limit object.AccessLimit) acce
 	return a
 }
 
-// isAllowedForRecord reports false if a public access block or a Deny statement refuses the access.
+// isAllowedForRecord reports false if a public access block, the session policy or a Deny statement refuses the access.
 // Otherwise that needs an Allow statement, ownership of the bucket or a grant.
 func (r *request) isAllowedForRecord(bucket gateway.Bucket, needed access) bool {
 	if !bucket.IsVersioned() { // The version ID null is only another name of the object.
@@ -69,6 +69,9 @@ func (r *request) isAllowedForRecord(bucket gateway.Bucket, needed access) bool 
 		needed.action = needed.action.GetVersionAction()
 	}
 	if bucket.PublicAccessBlock.BlocksACLs && slices.ContainsFunc(needed.grants, object.Grant.IsPublic) {
+		return false
+	}
+	if !r.isAllowedBySession(bucket, needed) {
 		return false
 	}
 	isOwner := r.identity.User == bucket.Owner
@@ -131,7 +134,7 @@ func getObjectPermission(action policy.Action) object.Permission {
 
 func (r *request) makePolicyRequest(bucket gateway.Bucket, needed access) *policy.Request {
 	described := &policy.Request{
-		Action: needed.action, Key: needed.key, IsPrefix: needed.isPrefix, IsPreliminary: needed.isPreliminary,
+		Action: needed.action, Bucket: bucket.Name, Key: needed.key, IsPrefix: needed.isPrefix, IsPreliminary: needed.isPreliminary,
 		Record: needed.record, UnknownTagNames: needed.unknownTagNames, WriteHeaders: needed.headers, Tags: needed.tags,
 		User: r.identity.User, Time: r.server.options.Now(), IsSecure: r.http.IsTLS(), Query: r.Query, Headers: r.Headers,
 	}
@@ -143,7 +146,7 @@ func (r *request) makePolicyRequest(bucket gateway.Bucket, needed access) *polic
 	} else if needed.areTagsUnknown {
 		described.Record = nil
 	}
-	if bucket.Policy.UsesSourceAddress() {
+	if bucket.Policy.UsesSourceAddress() || r.getSessionPolicy().UsesSourceAddress() {
 		described.SourceAddress = findSourceAddress(r.http.RemoteIP().String(), r.Headers.Get(forwardedForHeader), r.server.options.TrustedProxies)
 	}
 	if user := r.server.control.GetConfiguration().GetUser(r.identity.User); user != nil {

@@ -31,6 +31,9 @@ func (r *request) makeAccessLine(latency time.Duration) slog.Record {
 	if versionID := cmp.Or(string(r.http.Response.Header.Peek(versionIDHeader)), r.Query.Get("versionId")); versionID != "" {
 		record.AddAttrs(slog.String("version_id", versionID))
 	}
+	if session := r.identity.Session; session != nil {
+		record.AddAttrs(slog.String("session", session.Name))
+	}
 	if r.operation.isCopy() {
 		if source, err := parseCopySource(r.Headers); err == nil {
 			versionID := cmp.Or(string(r.http.Response.Header.Peek("x-amz-copy-source-version-id")), source.versionID)

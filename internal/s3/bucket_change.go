@@ -41,6 +41,9 @@ func (r *request) makeChangeContext(preconditions ...func(current *control.Bucke
 	if user := r.server.control.GetConfiguration().GetUser(r.identity.User); user != nil {
 		actor.User = user.Name
 	}
+	if session := r.identity.Session; session != nil {
+		actor.Session = session.Name
+	}
 	if address := findSourceAddress(r.http.RemoteIP().String(), r.Headers.Get(forwardedForHeader), r.server.options.TrustedProxies); address.IsValid() {
 		actor.Address = address.String()
 	}

@@ -115,7 +115,12 @@ func (r *request) sendError(err error) {
 		r.addHeader("Retry-After", "1")
 		r.addHeader("x-amz-retry-after", "1000") // The AWS SDKs read only this one, in milliseconds.
 	}
-	r.xml.Reset("Error")
+	if r.operation == &stsOperation {
+		r.xml.Reset("ErrorResponse", stsNamespace)
+		r.xml.OpenElement("Error")
+	} else {
+		r.xml.Reset("Error")
+	}
 	r.xml.AddString("Code", string(protocolError.Code))
 	message := protocolError.Message
 	if len(message) > maxErrorMessageSize {

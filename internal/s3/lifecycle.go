@@ -77,9 +77,9 @@ func (r *request) setLifecycleRules(rules lifecycle.Rules, hasVaryingTransitionS
 }
 
 // authorizeExpiry refuses rules that could delete or abort what a Deny protects from the user.
-// The owner of the bucket is exempt, because it can remove the Deny.
+// The owner of the bucket is exempt, because it can remove the Deny, unless that is in a session policy.
 func (r *request) authorizeExpiry(rules lifecycle.Rules) error {
-	if r.identity.User == r.bucket.Owner {
+	if r.identity.User == r.bucket.Owner && r.getSessionPolicy() == nil {
 		return nil
 	}
 	for _, rule := range rules {

@@ -120,13 +120,13 @@ var operations = []operation{
 	{"PutBucketVersioning", "PUT", onBucket, "versioning", needsAction, policy.PutBucketVersioning, putBucketVersioning, nil},
 	{"PutObjectLockConfiguration", "PUT", onBucket, "object-lock", needsAction, policy.PutBucketObjectLockConfiguration, putObjectLockConfiguration, nil},
 	{"PutBucketCors", "PUT", onBucket, "cors", needsAction, policy.PutBucketCORS, putBucketCORS, nil},
-	{"CreateBucket", "PUT", onBucket, "", needsUser, 0, createBucket, nil},
+	{"CreateBucket", "PUT", onBucket, "", needsUser, policy.CreateBucket, createBucket, nil},
 	{"DeleteBucketCors", "DELETE", onBucket, "cors", needsAction, policy.PutBucketCORS, deleteBucketCORS, nil},
 	{"DeleteBucket", "DELETE", onBucket, "", needsAction, policy.DeleteBucket, deleteBucket, nil},
 	{"DeleteObjects", "POST", onBucket, "delete", checkedByHandler, 0, deleteObjects, nil},
 	{"PostObject", "POST", onBucket, "", checkedByHandler, 0, postObject, nil},
 
-	{"ListBuckets", "GET", onService, "", needsUser, 0, listBuckets, []string{"prefix", "max-buckets", "continuation-token", "bucket-region"}},
+	{"ListBuckets", "GET", onService, "", needsUser, policy.ListAllMyBuckets, listBuckets, []string{"prefix", "max-buckets", "continuation-token", "bucket-region"}},
 }
 
 // ListOperationNames returns the names of the S3 operations that are served.
@@ -201,7 +201,7 @@ func checkHeaders(headers []object.Pair) error {
 // isSupportedHeader takes the name of a header without its "x-amz-" prefix.
 func isSupportedHeader(name, value string) bool {
 	switch name {
-	case "date", "content-sha256", "decoded-content-length", "trailer",
+	case "date", "security-token", "content-sha256", "decoded-content-length", "trailer",
 		"acl", "grant-read", "grant-write", "grant-read-acp", "grant-write-acp", "grant-full-control",
 		"tagging", "tagging-directive", "metadata-directive", "expected-bucket-owner", "source-expected-bucket-owner",
 		"copy-source", "copy-source-range", "copy-source-if-match", "copy-source-if-none-match",

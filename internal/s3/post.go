@@ -39,7 +39,7 @@ func postObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	r.identity, r.bucket.AccessKeyID = auth.Identity{User: permit.User}, permit.AccessKeyID
+	r.identity, r.bucket.AccessKeyID = auth.Identity{User: permit.User, Session: permit.Session}, permit.AccessKeyID
 	if err := r.authorizeAccess(access{action: policy.PutObject, key: r.key, isPreliminary: true}); err != nil {
 		return err
 	}

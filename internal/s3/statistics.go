@@ -53,7 +53,7 @@ type operationCounters struct {
 }
 
 func newOperationCounters() map[*operation]*operationCounters {
-	counters := map[*operation]*operationCounters{&unknownOperation: {}, &preflightOperation: {}}
+	counters := map[*operation]*operationCounters{&unknownOperation: {}, &preflightOperation: {}, &stsOperation: {}}
 	for index := range operations {
 		counters[&operations[index]] = new(operationCounters)
 	}

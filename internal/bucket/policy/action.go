@@ -62,10 +62,15 @@ const (
 	PutBucketTagging
 	GetBucketNotification
 	PutBucketNotification
+	CreateBucket
+	ListAllMyBuckets
 
 	allActions    Action = 1<<iota - 1
 	objectActions        = ListBucket - 1
 	bucketActions        = allActions &^ objectActions
+
+	// sessionActions are in no bucket policy.
+	sessionActions = CreateBucket | ListAllMyBuckets
 
 	// version4Actions are unknown to the nodes of cluster version 3, which could not parse a policy that depends on one.
 	version4Actions = GetBucketTagging | PutBucketTagging | GetBucketNotification | PutBucketNotification |
@@ -113,18 +118,28 @@ func (p *parser) parseActions(names []string) (Action, error) {
 	for _, name := range names {
 		var selected Action
 		selector := pattern(wildcardEncoder.Replace(strings.ToLower(name)))
-		for candidate, action := range actionsByName {
-			if selector.matchesText("s3:" + strings.ToLower(candidate)) {
-				selected |= action
+		for _, candidates := range []map[string]Action{actionsByName, sessionActionsByName} {
+			for candidate, action := range candidates {
+				if selector.matchesText("s3:" + strings.ToLower(candidate)) {
+					selected |= action
+				}
 			}
 		}
-		if selected == 0 {
+		if selected &= p.getNameableActions(); selected == 0 {
 			return 0, fmt.Errorf("action %q is not supported", name)
 		}
 		p.recordActions(selected)
 		actions |= selected
 	}
 	return actions, nil
+}
+
+// getNameableActions returns the actions that the policy being parsed can name.
+func (p *parser) getNameableActions() Action {
+	if p.isSession {
+		return allActions
+	}
+	return allActions &^ sessionActions
 }
 
 // recordActions takes a set of actions that a valid policy must not leave empty.

@@ -30,6 +30,7 @@ type parser struct {
 	policy       *Policy
 	findUser     func(UserReference) object.UserID
 	hasVariables bool
+	isSession    bool
 }
 
 // Parse returns the policy that document describes for the named bucket, or an error if any
@@ -116,12 +117,18 @@ func (p *parser) parseActionElement(members jsonObject) (Action, error) {
 	}
 	actions, err := p.parseActions(names)
 	if isNegated {
-		actions ^= allActions
+		actions ^= p.getNameableActions()
 	}
 	return actions, err
 }
 
 func (p *parser) parsePrincipals(members jsonObject) (principalSet, error) {
+	if p.isSession {
+		if members["Principal"] != nil || members["NotPrincipal"] != nil {
+			return principalSet{}, errors.New("a session policy has neither Principal nor NotPrincipal")
+		}
+		return principalSet{hasEveryone: true}, nil
+	}
 	value, isNegated, err := members.getNegatable("Principal")
 	set := principalSet{isNegated: isNegated, hasEveryone: value == "*"}
 	if err != nil || set.hasEveryone {
@@ -165,7 +172,7 @@ func (p *parser) resolvePrincipal(principal string) object.UserID {
 
 func (p *parser) parseResources(members jsonObject) (resourceSet, error) {
 	value, isNegated, err := members.getNegatable("Resource")
-	set := resourceSet{isNegated: isNegated}
+	set := resourceSet{isNegated: isNegated, spansBuckets: p.isSession}
 	if err != nil {
 		return set, err
 	}
@@ -174,6 +181,14 @@ func (p *parser) parseResources(members jsonObject) (resourceSet, error) {
 		return set, err
 	}
 	for _, resource := range resources {
+		if p.isSession {
+			names, err := p.parseSessionResource(resource)
+			if err != nil {
+				return set, err
+			}
+			set.keys = append(set.keys, names)
+			continue
+		}
 		bucketARN, key, hasKey := strings.Cut(resource, "/")
 		if expected := resourceARNPrefix + p.policy.source.Bucket; bucketARN != expected || hasKey && key == "" {
 			return set, fmt.Errorf("resource %q is neither %s nor %[2]s/KEY", resource, expected)

@@ -1,4 +1,4 @@
-// Package policy parses and evaluates S3 bucket policies. It does no I/O and reads no clock.
+// Package policy parses and evaluates S3 bucket policies and session policies. It does no I/O and reads no clock.
 package policy
 
 import (
@@ -26,6 +26,7 @@ type Policy struct {
 // Request is one action for which a user needs permission.
 type Request struct {
 	Action Action
+	Bucket string // Only a session policy reads it.
 	Key    string
 	// IsPrefix asks for every version of every key that starts with Key. A Deny
 	// applies if it matches any of them, and an Allow only if it matches all.
@@ -83,6 +84,8 @@ type resourceSet struct {
 	keys      []pattern
 	hasBucket bool
 	isNegated bool
+	// spansBuckets means that keys matches BUCKET and BUCKET/KEY, as in a session policy.
+	spansBuckets bool
 }
 
 // EvaluateRequest returns Deny if any Deny statement applies, and otherwise Allow if any Allow statement does.
@@ -161,9 +164,9 @@ func (p *Policy) RestrictsAllowByTag() bool {
 	return allowed&deniedByTag != 0
 }
 
-// UsesSourceAddress reports whether any condition reads Request.SourceAddress.
+// UsesSourceAddress reports whether any condition reads Request.SourceAddress. p may be nil.
 func (p *Policy) UsesSourceAddress() bool {
-	return slices.ContainsFunc(p.statements, func(s statement) bool {
+	return p != nil && slices.ContainsFunc(p.statements, func(s statement) bool {
 		return slices.ContainsFunc(s.conditions, func(c condition) bool { return c.key.valueType == typeAddress })
 	})
 }
@@ -189,24 +192,30 @@ func (p *principalSet) containsUser(user object.UserID) bool {
 }
 
 func (r *resourceSet) matchesRequest(request *Request, effect Decision) bool {
-	if request.Action&bucketActions != 0 {
+	name, isOnBucket := request.Key, request.Action&bucketActions != 0
+	switch {
+	case r.spansBuckets && isOnBucket:
+		name = request.Bucket
+	case r.spansBuckets:
+		name = request.Bucket + "/" + request.Key
+	case isOnBucket:
 		return r.hasBucket != r.isNegated
 	}
 	matches := pattern.matchesText
-	if request.IsPrefix {
+	if request.IsPrefix && !isOnBucket {
 		if matches = pattern.coversPrefix; (effect == Deny) != r.isNegated {
 			matches = pattern.overlapsPrefix
 		}
 	}
 	return r.isNegated != slices.ContainsFunc(r.keys, func(key pattern) bool {
 		expanded, isDefined := key.expandVariables(request)
-		return isDefined && matches(expanded, request.Key)
+		return isDefined && matches(expanded, name)
 	})
 }
 
 // getActions returns the actions whose kind of resource the set can match.
 func (r *resourceSet) getActions() (actions Action) {
-	if r.hasBucket != r.isNegated {
+	if r.hasBucket != r.isNegated || r.spansBuckets {
 		actions |= bucketActions
 	}
 	if len(r.keys) > 0 || r.isNegated {

@@ -19,6 +19,7 @@ import (
 type FormPermit struct {
 	User             object.UserID // Empty for an anonymous upload.
 	AccessKeyID      string
+	Session          *Session
 	MinSize, MaxSize int64
 }
 
@@ -37,10 +38,12 @@ func (v *Verifier) AuthenticateForm(form Fields, bucket string) (FormPermit, err
 			credential:    form.Get("x-amz-credential"),
 			signature:     form.Get("x-amz-signature"),
 			timestamp:     form.Get("x-amz-date"),
+			service:       serviceS3,
+			token:         form.Get(securityTokenHeader),
 			malformedCode: s3error.InvalidArgument,
 		}, func(*signingKey) []byte { return []byte(encodedPolicy) })
 	case form.Has("awsaccesskeyid"):
-		identity, err = v.verifyMessageV2(form.Get("awsaccesskeyid"), encodedPolicy, form.Get("signature"))
+		identity, err = v.verifyMessageV2(form.Get("awsaccesskeyid"), form.Get(securityTokenHeader), encodedPolicy, form.Get("signature"))
 	case hasPolicy:
 		err = s3error.New(s3error.InvalidArgument, "A signed form needs x-amz-algorithm %s or AWSAccessKeyId.", algorithmV4)
 	default:
@@ -59,7 +62,7 @@ func (v *Verifier) AuthenticateForm(form Fields, bucket string) (FormPermit, err
 	if err := policy.checkForm(form, bucket); err != nil {
 		return permit, err
 	}
-	return FormPermit{User: identity.User, AccessKeyID: identity.AccessKeyID, MinSize: policy.minSize, MaxSize: policy.maxSize}, nil
+	return FormPermit{User: identity.User, AccessKeyID: identity.AccessKeyID, Session: identity.Session, MinSize: policy.minSize, MaxSize: policy.maxSize}, nil
 }
 
 type postPolicy struct {

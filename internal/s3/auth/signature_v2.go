@@ -68,16 +68,17 @@ func (v *Verifier) verifyV2(request *Request, accessKeyID, date, signature strin
 		return Identity{}, s3error.New(s3error.NotImplemented, "Signature Version 2 does not cover this operation. Use %s.", algorithmV4)
 	}
 	subresources := formatSubresourcesV2(request.Query)
-	identity, err := v.verifyMessageV2(accessKeyID, string(message)+path+subresources, signature)
+	token := request.Headers.Get(securityTokenHeader)
+	identity, err := v.verifyMessageV2(accessKeyID, token, string(message)+path+subresources, signature)
 	if s3error.GetCode(err) == s3error.SignatureDoesNotMatch && strings.Count(path, "/") == 1 {
 		// botocore signs "/bucket/" but sends "/bucket". Both name the bucket.
-		return v.verifyMessageV2(accessKeyID, string(message)+path+"/"+subresources, signature)
+		return v.verifyMessageV2(accessKeyID, token, string(message)+path+"/"+subresources, signature)
 	}
 	return identity, err
 }
 
-func (v *Verifier) verifyMessageV2(accessKeyID, message, signature string) (Identity, error) {
-	credential, err := v.findCredential(accessKeyID)
+func (v *Verifier) verifyMessageV2(accessKeyID, token, message, signature string) (Identity, error) {
+	credential, session, err := v.resolveCredential(accessKeyID, token)
 	if err != nil {
 		return Identity{}, err
 	}
@@ -86,7 +87,7 @@ func (v *Verifier) verifyMessageV2(accessKeyID, message, signature string) (Iden
 	if !hmac.Equal(base64.StdEncoding.AppendEncode(nil, mac.Sum(nil)), []byte(signature)) {
 		return Identity{}, newSignatureError()
 	}
-	return Identity{User: credential.User, AccessKeyID: credential.AccessKeyID}, nil
+	return Identity{User: credential.User, AccessKeyID: credential.AccessKeyID, Session: session}, nil
 }
 
 // checkSeparatorsV2 refuses a field that contains the separator of the next one. The string to sign does not

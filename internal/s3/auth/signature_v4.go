@@ -24,18 +24,22 @@ const (
 // signatureV4 holds the parameters of a Signature Version 4, from either the
 // Authorization header or the query.
 type signatureV4 struct {
-	credential    string // accessKeyID/date/region/s3/aws4_request
+	credential    string // accessKeyID/date/region/service/aws4_request
 	signedHeaders string
 	signature     string
 	timestamp     string
 	payloadHash   string
+	service       string
+	token         string // Of temporary credentials.
 	malformedCode s3error.Code
 }
 
-func (v *Verifier) verifyHeaderV4(request *Request, parameters string) (Identity, error) {
+func (v *Verifier) verifyHeaderV4(request *Request, parameters, service, payloadHash string) (Identity, error) {
 	signature := signatureV4{
 		timestamp:     request.Headers.Get("x-amz-date"),
-		payloadHash:   request.Headers.Get(payloadHashHeader),
+		payloadHash:   payloadHash,
+		service:       service,
+		token:         request.Headers.Get(securityTokenHeader),
 		malformedCode: s3error.AuthorizationHeaderMalformed,
 	}
 	for parameter := range strings.SplitSeq(parameters, ",") {
@@ -48,7 +52,7 @@ func (v *Verifier) verifyHeaderV4(request *Request, parameters string) (Identity
 			signature.signature = value
 		}
 	}
-	if err := checkService(signature.credential); err != nil {
+	if err := checkService(signature.credential, service); err != nil {
 		return Identity{}, err
 	}
 	if signature.payloadHash == "" {
@@ -76,6 +80,8 @@ func (v *Verifier) verifyQueryV4(request *Request) (Identity, error) {
 		signature:     request.Query.Get("X-Amz-Signature"),
 		timestamp:     request.Query.Get("X-Amz-Date"),
 		payloadHash:   cmp.Or(request.Query.Get("X-Amz-Content-Sha256"), unsignedPayload),
+		service:       serviceS3,
+		token:         cmp.Or(request.Query.Get("X-Amz-Security-Token"), request.Headers.Get(securityTokenHeader)),
 		malformedCode: s3error.AuthorizationQueryParametersError,
 	}
 	if form := request.Headers.Get(payloadHashHeader); containsName(signature.signedHeaders, payloadHashHeader) {
@@ -144,10 +150,10 @@ func (v *Verifier) verifyMessageV4(signature *signatureV4, buildMessage func(*si
 	if len(scope) > maxScopeLength {
 		return Identity{}, s3error.New(signature.malformedCode, "The credential scope has %d bytes; the limit is %d.", len(scope), maxScopeLength)
 	}
-	if scopeDate != date || strings.Count(scope, "/") != 3 || !strings.HasSuffix(scope, "/s3/aws4_request") {
-		return Identity{}, s3error.New(signature.malformedCode, "Credential scope %q does not have the form %s/REGION/s3/aws4_request.", scope, date)
+	if scopeDate != date || strings.Count(scope, "/") != 3 || !hasService(scope, signature.service) {
+		return Identity{}, s3error.New(signature.malformedCode, "Credential scope %q does not have the form %s/REGION/%s/aws4_request.", scope, date, signature.service)
 	}
-	credential, err := v.findCredential(accessKeyID)
+	credential, session, err := v.resolveCredential(accessKeyID, signature.token)
 	if err != nil {
 		return Identity{}, err
 	}
@@ -158,13 +164,18 @@ func (v *Verifier) verifyMessageV4(signature *signatureV4, buildMessage func(*si
 	if !isCached {
 		v.signingKeys.addKey(key)
 	}
-	return Identity{User: credential.User, AccessKeyID: credential.AccessKeyID, key: key, timestamp: signature.timestamp, signature: signature.signature}, nil
+	return Identity{User: credential.User, AccessKeyID: credential.AccessKeyID, Session: session, key: key, timestamp: signature.timestamp, signature: signature.signature}, nil
+}
+
+func hasService(scope, service string) bool {
+	scope, found := strings.CutSuffix(scope, "/aws4_request")
+	return found && scope[strings.LastIndexByte(scope, '/')+1:] == service
 }
 
 // checkService refuses a request for another service of AWS, which an SDK sends here if one endpoint is configured for all.
-func checkService(credential string) error {
-	if scope, found := strings.CutSuffix(credential, "/aws4_request"); found && strings.Count(scope, "/") == 3 && !strings.HasSuffix(scope, "/s3") {
-		return s3error.New(s3error.NotImplemented, "The service %q is not implemented. This endpoint serves only s3.", scope[strings.LastIndexByte(scope, '/')+1:])
+func checkService(credential, expected string) error {
+	if scope, found := strings.CutSuffix(credential, "/aws4_request"); found && strings.Count(scope, "/") == 3 && !hasService(credential, expected) {
+		return s3error.New(s3error.NotImplemented, "The service %q is not implemented. This endpoint serves only s3, and AssumeRole of sts.", scope[strings.LastIndexByte(scope, '/')+1:])
 	}
 	return nil
 }

@@ -28,7 +28,8 @@ type FindCredential func(accessKeyID string) (Credential, error)
 // Identity is the result of authentication. The zero Identity is anonymous.
 type Identity struct {
 	User        object.UserID
-	AccessKeyID string
+	AccessKeyID string   // Of a Session, its parent key.
+	Session     *Session // Nil unless the request has temporary credentials.
 
 	// The rest is set by Signature Version 4, and seeds the chunk signatures.
 	key       *signingKey
@@ -41,6 +42,7 @@ type Verifier struct {
 	findCredential FindCredential
 	now            func() time.Time
 	signingKeys    signingKeyCache
+	sessions       sessionCache
 	buffers        sync.Pool // Of *[]byte, for canonical requests.
 }
 
@@ -65,7 +67,7 @@ func (v *Verifier) Authenticate(request *Request) (Identity, error) {
 	case hasHeader && (isPresignedV4 || isPresignedV2), isPresignedV4 && isPresignedV2:
 		return Identity{}, s3error.New(s3error.InvalidArgument, "The request uses more than one authentication mechanism.")
 	case scheme == algorithmV4:
-		return v.verifyHeaderV4(request, parameters)
+		return v.verifyHeaderV4(request, parameters, serviceS3, request.Headers.Get(payloadHashHeader))
 	case scheme == "AWS":
 		return v.verifyHeaderV2(request, parameters)
 	case hasHeader:

@@ -26,6 +26,7 @@ const (
 	EntityTooLarge                    Code = "EntityTooLarge"
 	EntityTooSmall                    Code = "EntityTooSmall"
 	ExpiredCursor                     Code = "ExpiredCursor"
+	ExpiredToken                      Code = "ExpiredToken"
 	InvalidCursor                     Code = "InvalidCursor"
 	NoSuchChangeFeed                  Code = "NoSuchChangeFeed"
 	IncompleteBody                    Code = "IncompleteBody"
@@ -45,11 +46,13 @@ const (
 	InvalidRetentionPeriod            Code = "InvalidRetentionPeriod"
 	InvalidRequest                    Code = "InvalidRequest"
 	InvalidTag                        Code = "InvalidTag"
+	InvalidToken                      Code = "InvalidToken"
 	InvalidURI                        Code = "InvalidURI"
 	KeyTooLong                        Code = "KeyTooLongError"
 	MalformedACL                      Code = "MalformedACLError"
 	MalformedPOSTRequest              Code = "MalformedPOSTRequest"
 	MalformedPolicy                   Code = "MalformedPolicy"
+	MalformedPolicyDocument           Code = "MalformedPolicyDocument"
 	MalformedTrailer                  Code = "MalformedTrailerError"
 	MalformedXML                      Code = "MalformedXML"
 	MaxMessageLengthExceeded          Code = "MaxMessageLengthExceeded"
@@ -78,6 +81,7 @@ const (
 	SignatureDoesNotMatch             Code = "SignatureDoesNotMatch"
 	SlowDown                          Code = "SlowDown"
 	TooManyBuckets                    Code = "TooManyBuckets"
+	ValidationError                   Code = "ValidationError"
 )
 
 // GetStatus returns the HTTP status that accompanies the code.

@@ -24,6 +24,11 @@ func newUserCommand() *cobra.Command {
 			func(id string) control.Command { return control.RevokeAccessKey{ID: id} }),
 		newRemovalCommand("delete NAME", "Delete a user who owns no bucket",
 			func(name string) control.Command { return control.DeleteUser{Name: name} }),
+		newRemovalCommand("suspend NAME", "Refuse every request by a user, and every request to the user's buckets",
+			func(name string) control.Command { return control.ChangeUser{Name: name, IsSuspended: new(true)} }),
+		newUserChangeCommand("resume NAME", "End the suspension of a user", control.ChangeUser{IsSuspended: new(false)}),
+		newUserChangeCommand("deny-bucket-creation NAME", "Refuse a user's requests to create buckets", control.ChangeUser{MayCreateBuckets: new(false)}),
+		newUserChangeCommand("allow-bucket-creation NAME", "Let a user create buckets, as a new user can", control.ChangeUser{MayCreateBuckets: new(true)}),
 		newUserListCommand(),
 	)
 	return command
@@ -69,6 +74,16 @@ func newRemovalCommand(use, description string, newChange func(argument string) 
 	})
 }
 
+// newUserChangeCommand takes a change without its Name.
+func newUserChangeCommand(use, description string, change control.ChangeUser) *cobra.Command {
+	command := &cobra.Command{Use: use, Short: description, Args: cobra.ExactArgs(1)}
+	return setOperatorRunner(command, func(command *cobra.Command, client *operator.Operator, _ *config.File, arguments []string) error {
+		change.Name = arguments[0]
+		_, err := client.Submit(command.Context(), change)
+		return err
+	})
+}
+
 func formatRevocation(revocation operator.Revocation) string {
 	if len(revocation.UnreachableNodes) == 0 {
 		return "The revocation is in force on every node.\n"
@@ -105,13 +120,13 @@ func newUserListCommand() *cobra.Command {
 
 func formatUsers(users []listedUser) string {
 	var text strings.Builder
-	text.WriteString("NAME\tID\tCREATED\tACCESS KEYS\n")
+	text.WriteString("NAME\tID\tCREATED\tSUSPENDED\tCREATES BUCKETS\tACCESS KEYS\n")
 	for _, user := range users {
 		created := "-" // The root user is as old as the deployment.
 		if !user.CreatedAt.IsZero() {
 			created = user.CreatedAt.Format(time.DateOnly)
 		}
-		fmt.Fprintf(&text, "%s\t%s\t%s\t%s\n", user.Name, user.ID, created, strings.Join(user.AccessKeyIDs, " "))
+		fmt.Fprintf(&text, "%s\t%s\t%s\t%t\t%t\t%s\n", user.Name, user.ID, created, user.IsSuspended, !user.IsBucketCreationDenied, strings.Join(user.AccessKeyIDs, " "))
 	}
 	return text.String()
 }

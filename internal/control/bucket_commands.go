@@ -65,6 +65,8 @@ func (b CreateBucket) apply(c *Configuration, now time.Time) error {
 		return ErrBucketExists
 	case c.GetUser(b.Owner) == nil:
 		return ErrNoSuchUser
+	case c.GetUser(b.Owner).IsBucketCreationDenied:
+		return ErrBucketCreationDenied
 	case c.isAtLimit(kindBucket, MaxBucketCount):
 		return ErrTooManyBuckets
 	}

@@ -144,6 +144,7 @@ type catalogTotals struct {
 	rowCounts          [rowKindCount]int
 	size               int // Of estimateSize.
 	excessSettingsSize int // Of getExcessSettingsSize.
+	suspendedUserCount int
 }
 
 // NewCatalog returns a Catalog with the given buckets and no users.
@@ -210,6 +211,9 @@ func (t *catalogTotals) addRow(row *catalogRow, sign int) {
 		t.rowCounts[row.Kind] += sign
 		t.size += sign * row.estimateSize()
 		t.excessSettingsSize += sign * row.Bucket.getExcessSettingsSize()
+	}
+	if row.User != nil && row.User.IsSuspended {
+		t.suspendedUserCount += sign
 	}
 }
 

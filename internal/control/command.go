@@ -42,6 +42,7 @@ var commandTypes = map[string]reflect.Type{
 	"set_object_lock":         reflect.TypeFor[SetBucketObjectLock](),
 
 	"create_user":       reflect.TypeFor[CreateUser](),
+	"change_user":       reflect.TypeFor[ChangeUser](),
 	"delete_user":       reflect.TypeFor[DeleteUser](),
 	"add_access_key":    reflect.TypeFor[AddAccessKey](),
 	"revoke_access_key": reflect.TypeFor[RevokeAccessKey](),

@@ -108,7 +108,7 @@ type Configuration struct {
 
 	// Catalog is nil on an operator. It is stored and sent row by row.
 	*Catalog `json:"-"`
-	// RevocationRevision is the CatalogRevision at which an access key was last removed, or a bucket's permissions changed.
+	// RevocationRevision is the CatalogRevision at which an access key was last removed, a user suspended, or a bucket's permissions changed.
 	RevocationRevision uint64 `json:"revocation_revision,omitempty"`
 	// IsEncrypted means that no member has had plaintext on its disks since some revision, and that only nodes with a master key may run. It is never cleared.
 	IsEncrypted bool `json:"is_encrypted,omitempty"`

@@ -22,6 +22,9 @@ var (
 	ErrKeyRevoked     = transport.NewError(219, "the access key was revoked during the request")
 	ErrBucketState    = transport.NewError(232, "the state of the bucket forbids the change")
 
+	ErrUserSuspended        = transport.NewError(280, "the user or the owner of the bucket is suspended")
+	ErrBucketCreationDenied = transport.NewError(281, "the user may not create buckets")
+
 	// ErrNotLeader makes the caller ask another voter.
 	ErrNotLeader = transport.NewError(210, "this node does not lead the control group")
 	// ErrOutdated makes a submitter that still waits submit its command again, from a newer Origin.

@@ -93,7 +93,7 @@ func (c *Configuration) listLostRows(next *Configuration) (rows []lostRow) {
 			if current := next.FindBucketByID(row.Bucket.ID); current == nil || new(*current).mergeSettings(row.Bucket) {
 				rows = append(rows, lostRow{Row: row, Owner: c.GetUser(row.Bucket.Owner)})
 			}
-		case !next.hasValueOf(row):
+		case !next.hasValueOf(row) || row.User != nil && next.mergeUser(row.User) != nil:
 			rows = append(rows, lostRow{Row: row})
 		}
 	}
@@ -155,10 +155,13 @@ func (m MergeCatalog) apply(c *Configuration, _ time.Time) error {
 	// The history grows with each command, so that no other node adds a row again after its deletion.
 	merged := slices.Clone(m.History)
 	for _, lost := range m.Rows {
-		if !c.hasValueOf(lost.Row) && !c.hasDeleted(lost.Row) {
+		switch {
+		case !c.hasValueOf(lost.Row) && !c.hasDeleted(lost.Row):
 			c.addLostRow(lost)
-		} else if lost.Row.Bucket != nil {
+		case lost.Row.Bucket != nil:
 			c.recoverSettings(lost.Row.Bucket)
+		case lost.Row.User != nil && c.mergeUser(lost.Row.User) != nil:
+			c.replaceUser(*c.mergeUser(lost.Row.User))
 		}
 		merged = append(merged, lost.Row.getCreationRevision())
 	}

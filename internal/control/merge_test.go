@@ -49,7 +49,7 @@ var mergeClasses = map[reflect.Type]fieldClasses{
 		kept:   []string{"ID", "Name", "PredecessorDate", "CreationEpoch", "Owner", "CreatedAt"},
 		reset:  []string{"Deleting", "DeletionRevision"},
 	},
-	reflect.TypeFor[User]():      {kept: []string{"ID", "Name", "CreatedAt"}},
+	reflect.TypeFor[User]():      {kept: []string{"ID", "Name", "CreatedAt"}, merged: []string{"IsSuspended", "IsBucketCreationDenied", "Revisions"}},
 	reflect.TypeFor[AccessKey](): {kept: []string{"ID", "Secret", "Ciphertext", "User", "CreatedAt"}},
 }
 

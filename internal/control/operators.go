@@ -17,6 +17,7 @@ var commandRoles = map[reflect.Type]pki.Role{
 	reflect.TypeFor[BeginEpoch](): pki.RoleFailover,
 
 	reflect.TypeFor[CreateUser]():            pki.RoleManage,
+	reflect.TypeFor[ChangeUser]():            pki.RoleManage,
 	reflect.TypeFor[DeleteUser]():            pki.RoleManage,
 	reflect.TypeFor[AddAccessKey]():          pki.RoleManage,
 	reflect.TypeFor[RevokeAccessKey]():       pki.RoleManage,

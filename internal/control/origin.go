@@ -38,17 +38,27 @@ func (c *Configuration) checkOrigin(command Command, origin Origin) error {
 	return c.CheckAccessKey(origin.AccessKeyID)
 }
 
-// CheckAccessKey returns ErrKeyRevoked unless id is empty or names an existing access key.
+// CheckAccessKey returns ErrKeyRevoked or ErrUserSuspended unless id is empty or names a usable access key.
 func (c *Configuration) CheckAccessKey(id string) error {
-	if id != "" && c.GetAccessKey(id) == nil {
+	if id == "" {
+		return nil
+	}
+	switch key := c.GetAccessKey(id); {
+	case key == nil:
 		return ErrKeyRevoked
+	case c.IsUserSuspended(key.User):
+		return ErrUserSuspended
 	}
 	return nil
 }
 
 func (c *Configuration) hasBucketChanged(reference BucketReference, origin Origin) bool {
 	row := c.getRow(kindBucket, reference.Name)
-	return row.Bucket != nil && row.Revision > origin.CatalogRevision
+	if row.Bucket == nil {
+		return false
+	}
+	owner := c.GetUser(row.Bucket.Owner)
+	return row.Revision > origin.CatalogRevision || owner != nil && owner.Revisions.Suspension > origin.CatalogRevision
 }
 
 func (s SetBucketGrants) isOutdated(c *Configuration, origin Origin) bool {

@@ -18,6 +18,11 @@ type User struct {
 	ID        object.UserID `json:"id"`
 	Name      string        `json:"name"`
 	CreatedAt time.Time     `json:"created_at"`
+
+	// IsSuspended refuses every S3 request by the user, and every one to the user's buckets.
+	IsSuspended            bool          `json:"is_suspended,omitempty"`
+	IsBucketCreationDenied bool          `json:"is_bucket_creation_denied,omitempty"`
+	Revisions              UserRevisions `json:"revisions,omitzero"`
 }
 
 // AccessKey is a credential of a user. It has either a Secret or its Ciphertext.

@@ -25,6 +25,7 @@ const (
 // Bucket is a bucket as of one catalog revision. It is valid for one request.
 type Bucket struct {
 	*control.Bucket
+	IsOwnerSuspended bool
 	// Cluster selects the cluster that serves reads. A caller that reports a
 	// role sets it from controlrpc.Client.BeginRead; if it is zero, each read asks.
 	Cluster topology.Site
@@ -52,6 +53,18 @@ type Client interface {
 type Authorizer interface {
 	// ReauthorizeWrite returns the request's error if current no longer permits its write to the named object or prefix.
 	ReauthorizeWrite(current Bucket, name string) error
+}
+
+// checkClient returns an error if the request's access key is revoked, or its user or the owner of the bucket is suspended.
+// An operator's request has no Client, and reaches the buckets of a suspended user.
+func (b Bucket) checkClient(configuration *control.Configuration) error {
+	if b.Client != nil && configuration.IsUserSuspended(b.Owner) {
+		return ErrUserSuspended
+	}
+	if err := configuration.CheckAccessKey(b.AccessKeyID); err != nil {
+		return convertError(err)
+	}
+	return nil
 }
 
 // checkPermissions authorizes a write to key again if the bucket has changed from b to current.
@@ -89,7 +102,7 @@ func (g *Gateway) findBucket(ctx context.Context, configuration *control.Configu
 	if bucket == nil {
 		return Bucket{}, ErrNoSuchBucket
 	}
-	return Bucket{Bucket: bucket, revision: configuration.CatalogRevision}, nil
+	return Bucket{Bucket: bucket, IsOwnerSuspended: configuration.IsUserSuspended(bucket.Owner), revision: configuration.CatalogRevision}, nil
 }
 
 // revalidateBucket checks that bucket still exists with the permissions that the

@@ -86,10 +86,11 @@ func (g *Gateway) readChangesOnce(ctx context.Context, bucket Bucket, request fe
 		}
 	}
 	// The request may have waited for long.
-	switch configuration := g.control.GetConfiguration(); {
-	case bucket.AccessKeyID != "" && configuration.GetAccessKey(bucket.AccessKeyID) == nil:
-		return nil, ErrKeyRevoked
-	case !bucket.hasSameFeed(bucket.findCurrent(configuration)):
+	configuration := g.control.GetConfiguration()
+	if err := bucket.checkClient(configuration); err != nil {
+		return nil, err
+	}
+	if !bucket.hasSameFeed(bucket.findCurrent(configuration)) {
 		return nil, ErrBucketChanged
 	}
 	return result, refusal

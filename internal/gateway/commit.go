@@ -136,12 +136,12 @@ func (g *Gateway) sendWrite(ctx context.Context, bucket Bucket, id topology.Shar
 	// The configuration is read after the lease, so it includes every deletion
 	// flag from before this epoch, for which the shard may hold no fence.
 	configuration := g.control.GetConfiguration()
-	current := bucket.findCurrent(configuration)
+	current, clientError := bucket.findCurrent(configuration), bucket.checkClient(configuration)
 	switch {
 	case current == nil || current.ID != bucket.ID:
 		return WriteResult{}, errStaleConfiguration
-	case bucket.AccessKeyID != "" && configuration.GetAccessKey(bucket.AccessKeyID) == nil:
-		return WriteResult{}, ErrKeyRevoked
+	case clientError != nil:
+		return WriteResult{}, clientError
 	case current.Deleting:
 		return WriteResult{}, errBucketDeleting
 	}

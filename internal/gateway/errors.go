@@ -22,6 +22,7 @@ var (
 	ErrInvalidPartOrder   = errors.New("the parts are not in ascending order of part number")
 	ErrPartTooSmall       = errors.New("a part other than the last is smaller than 5 MiB")
 	ErrBodyTooLarge       = errors.New("the body is larger than 5 GiB")
+	ErrUserSuspended      = errors.New("the user or the owner of the bucket was suspended during the request")
 	ErrKeyRevoked         = errors.New("the access key was revoked during the request")
 	ErrIncompleteBody     = errors.New("the body is shorter than its declared size")
 
@@ -59,6 +60,7 @@ var causes = [...]struct{ cause, result error }{
 	{pack.ErrBodyCorrupt, ErrUnavailable},
 	{packstore.ErrFull, ErrDiskFull},
 	{control.ErrKeyRevoked, ErrKeyRevoked},
+	{control.ErrUserSuspended, ErrUserSuspended},
 	{control.ErrNotPrimary, ErrNotPrimary},
 	{control.ErrNoSuchBucket, ErrNoSuchBucket},
 	{control.ErrUndrained, ErrUndrained},

@@ -51,7 +51,7 @@ type Revocation struct {
 	ReadsEndAt       time.Time         `json:"reads_end_at,omitzero"`
 }
 
-// Revoke submits a RevokeAccessKey or DeleteUser. It returns once every
+// Revoke submits a RevokeAccessKey, ChangeUser or DeleteUser. It returns once every
 // node has either adopted the change or lost its lease.
 func (o *Operator) Revoke(ctx context.Context, command control.Command) (Revocation, error) {
 	configuration, err := o.Submit(ctx, command)

@@ -60,7 +60,7 @@ func (a access) applyLimit(bucket gateway.Bucket, limit object.AccessLimit) acce
 	return a
 }
 
-// isAllowedForRecord reports false if a public access block, the session policy or a Deny statement refuses the access.
+// isAllowedForRecord reports false if a public access block, the session policy, a suspension or a Deny statement refuses the access.
 // Otherwise that needs an Allow statement, ownership of the bucket or a grant.
 func (r *request) isAllowedForRecord(bucket gateway.Bucket, needed access) bool {
 	if !bucket.IsVersioned() { // The version ID null is only another name of the object.
@@ -71,7 +71,7 @@ func (r *request) isAllowedForRecord(bucket gateway.Bucket, needed access) bool 
 	if bucket.PublicAccessBlock.BlocksACLs && slices.ContainsFunc(needed.grants, object.Grant.IsPublic) {
 		return false
 	}
-	if !r.isAllowedBySession(bucket, needed) {
+	if bucket.IsOwnerSuspended || !r.isAllowedBySession(bucket, needed) {
 		return false
 	}
 	isOwner := r.identity.User == bucket.Owner

@@ -26,7 +26,7 @@ func (r *request) makeChangeContext(preconditions ...func(current *control.Bucke
 			return err
 		}
 		for _, granted := range r.granted {
-			if err := r.checkAccess(gateway.Bucket{Bucket: current}, granted); err != nil {
+			if err := r.checkAccess(gateway.Bucket{Bucket: current, IsOwnerSuspended: configuration.IsUserSuspended(current.Owner)}, granted); err != nil {
 				return err
 			}
 		}

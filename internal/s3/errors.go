@@ -39,6 +39,7 @@ var errorCodes = []struct {
 	{gateway.ErrNoSuchKey, s3error.NoSuchKey},
 	{gateway.ErrNoSuchBucket, s3error.NoSuchBucket},
 	{gateway.ErrKeyRevoked, s3error.InvalidAccessKeyID},
+	{gateway.ErrUserSuspended, s3error.AccessDenied},
 	{gateway.ErrNoSuchUpload, s3error.NoSuchUpload},
 	{gateway.ErrBucketNotEmpty, s3error.BucketNotEmpty},
 	{gateway.ErrPreconditionFailed, s3error.PreconditionFailed},
@@ -59,6 +60,8 @@ var errorCodes = []struct {
 	{gateway.ErrUnavailable, s3error.ServiceUnavailable},
 
 	{control.ErrKeyRevoked, s3error.InvalidAccessKeyID},
+	{control.ErrUserSuspended, s3error.AccessDenied},
+	{control.ErrBucketCreationDenied, s3error.AccessDenied},
 	{control.ErrNoSuchBucket, s3error.NoSuchBucket},
 	{control.ErrBucketExists, s3error.BucketAlreadyExists},
 	{control.ErrBucketOwned, s3error.BucketAlreadyOwnedByYou},

@@ -165,6 +165,8 @@ func (s *Server) findCredential(accessKeyID string) (_ auth.Credential, err erro
 		}
 	}
 	switch key := configuration.GetAccessKey(accessKeyID); {
+	case key != nil && configuration.IsUserSuspended(key.User):
+		return auth.Credential{}, s3error.New(s3error.AccessDenied, "The user of the access key is suspended.")
 	case key != nil:
 		secret, err := s.control.DecryptSecret(key)
 		return auth.Credential{User: key.User, AccessKeyID: key.ID, Secret: secret}, err

@@ -1,0 +1,63 @@
+//go:build long
+
+package operation
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"testing"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"github.com/epochstore/epochstore/internal/testutil/testcluster"
+	"github.com/epochstore/epochstore/internal/tools/devcluster"
+)
+
+func TestSuspensionStopsAUsersKeysAndPublicBuckets(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, devcluster.Options{})
+	ctx, key := t.Context(), runJSONCommand[issuedKey](cluster, "user", "create", "ann")
+	ann, root := newKeyClient(cluster, cluster.GetEndpoints(a)[0], credentials.NewStaticV4(key.ID, key.Secret, "")), cluster.NewClient(cluster.GetEndpoints(a)[1])
+	cluster.RunCommand("user", "deny-bucket-creation", "ann")
+	expectErrorCode(t, "CreateBucket without the permission", ann.MakeBucket(ctx, "photos", minio.MakeBucketOptions{}), "AccessDenied")
+	cluster.RunCommand("user", "allow-bucket-creation", "ann")
+	cluster.RequireNoError(ann.MakeBucket(ctx, "photos", minio.MakeBucketOptions{}))
+	cluster.RequireNoError(ann.SetBucketPolicy(ctx, "photos",
+		`{"Statement":{"Effect":"Allow","Principal":"*","Action":"s3:*","Resource":["arn:aws:s3:::photos","arn:aws:s3:::photos/*"]}}`))
+	cluster.RequireNoError(errors.Join(uploadText(t, ann, "photos", "cat"), root.MakeBucket(ctx, "other", minio.MakeBucketOptions{})))
+	cluster.WaitUntilDrained()
+	expectPublicStatus := func(expected int) {
+		t.Helper()
+		for _, endpoint := range slices.Concat(cluster.GetEndpoints(a), cluster.GetEndpoints(b)) {
+			if status := getStatusCode(cluster, endpoint+"/photos/cat"); status != expected {
+				t.Errorf("an anonymous GET on %s returned status %d, expected %d", endpoint, status, expected)
+			}
+		}
+	}
+	expectPublicStatus(http.StatusOK)
+
+	const size = 32 << 20 // More than the sockets buffer, so the node has authorized the request.
+	body, writer := io.Pipe()
+	defer body.Close()
+	go func() {
+		_, err := writer.Write(make([]byte, size-1))
+		_, suspendError := cluster.TryCommand("user", "suspend", "ann")
+		_, lastError := writer.Write([]byte{0})
+		writer.CloseWithError(errors.Join(err, suspendError, lastError))
+	}()
+	_, err := root.PutObject(ctx, "photos", "video", body, size, minio.PutObjectOptions{DisableMultipart: true})
+	expectErrorCode(t, "another user's upload in progress", err, "AccessDenied")
+	expectPublicStatus(http.StatusForbidden)
+	_, err = ann.ListBuckets(ctx)
+	expectErrorCode(t, "ListBuckets", err, "AccessDenied")
+	_, err = root.CopyObject(ctx, minio.CopyDestOptions{Bucket: "other", Object: "cat"}, minio.CopySrcOptions{Bucket: "photos", Object: "cat"})
+	expectErrorCode(t, "a copy from the bucket", err, "AccessDenied")
+	cluster.RunCommand("purge", "photos", "abuse/", "--yes")
+
+	cluster.RunCommand("user", "resume", "ann")
+	expectPublicStatus(http.StatusOK)
+	cluster.RequireNoError(uploadText(t, ann, "photos", "dog"))
+}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -33,13 +34,17 @@ With the durability both-clusters, a write also waits for the standby, for at mo
 Its x-amz-replication-status says whether the standby has it.
 
 A change feed records every change to the bucket for seven days; "epochstore changes" prints it.
-Disabling it deletes its events, and invalidates its cursors.`,
+Disabling it deletes its events, and invalidates its cursors.
+
+A bucket refuses uploads from a few seconds after it has reached a limit of its quota.`,
 		Example: "  epochstore bucket set backups --consistency strict\n  epochstore bucket set photos --feed on",
 		Args:    cobra.ExactArgs(1),
 	}
 	consistency := command.Flags().String("consistency", "", "`mode` of the bucket while an epoch is undrained: strict or available")
 	durability := command.Flags().String("durability", "", "`clusters` that a write waits for by default: one-cluster or both-clusters")
 	feed := command.Flags().String("feed", "", "`state` of the change feed: on or off")
+	quotaBytes := command.Flags().Int64("quota-bytes", 0, "`size` at which the bucket refuses uploads; 0 is unlimited")
+	quotaObjects := command.Flags().Int64("quota-objects", 0, "`count` of objects and versions at which the bucket refuses uploads; 0 is unlimited")
 	asJSON := command.Flags().Bool("json", false, "print JSON")
 	return setOperatorRunner(command, func(command *cobra.Command, client *operator.Operator, file *config.File, arguments []string) error {
 		var change operator.BucketChange
@@ -55,8 +60,17 @@ Disabling it deletes its events, and invalidates its cursors.`,
 			}
 			change.HasFeed = new(*feed == "on")
 		}
+		if *quotaBytes < 0 || *quotaObjects < 0 {
+			return fmt.Errorf("--quota-bytes is %d and --quota-objects is %d, expected no negative value", *quotaBytes, *quotaObjects)
+		}
+		if command.Flags().Changed("quota-bytes") {
+			change.QuotaBytes = quotaBytes
+		}
+		if command.Flags().Changed("quota-objects") {
+			change.QuotaObjects = quotaObjects
+		}
 		if change == (operator.BucketChange{}) {
-			return errors.New("no setting is given; pass --consistency, --durability or --feed")
+			return errors.New("no setting is given; pass --consistency, --durability, --feed, --quota-bytes or --quota-objects")
 		}
 		bucket, err := client.ChangeBucket(command.Context(), arguments[0], change)
 		if err == nil && *feed == "on" {
@@ -85,14 +99,14 @@ func newBucketListCommand() *cobra.Command {
 
 func formatBuckets(buckets []operator.BucketDescription) string {
 	var text strings.Builder
-	text.WriteString("BUCKET\tOWNER\tCREATED\tCONSISTENCY\tDURABILITY\tFEED\tOBJECT LOCK\tDEFAULT RETENTION\n")
+	text.WriteString("BUCKET\tOWNER\tCREATED\tCONSISTENCY\tDURABILITY\tFEED\tQUOTA\tOBJECT LOCK\tDEFAULT RETENTION\n")
 	for _, bucket := range buckets {
 		feed := "off"
 		if bucket.HasFeed {
 			feed = "on"
 		}
-		fmt.Fprintf(&text, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", bucket.Name, bucket.Owner, bucket.CreatedAt.Format(time.DateOnly),
-			bucket.Consistency, bucket.Durability, feed, bucket.ObjectLock, formatRetentionRule(bucket.DefaultRetention))
+		fmt.Fprintf(&text, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", bucket.Name, bucket.Owner, bucket.CreatedAt.Format(time.DateOnly),
+			bucket.Consistency, bucket.Durability, feed, formatQuota(bucket), bucket.ObjectLock, formatRetentionRule(bucket.DefaultRetention))
 	}
 	return text.String()
 }
@@ -105,4 +119,18 @@ func formatRetentionRule(rule control.RetentionRule) string {
 		return fmt.Sprintf("%s %dy", rule.Mode, rule.Years)
 	}
 	return fmt.Sprintf("%s %dd", rule.Mode, rule.Days)
+}
+
+func formatQuota(bucket operator.BucketDescription) string {
+	var parts []string
+	if bucket.Quota.Bytes > 0 {
+		parts = append(parts, fmt.Sprint(bucket.Quota.Bytes, " bytes"))
+	}
+	if bucket.Quota.Objects > 0 {
+		parts = append(parts, fmt.Sprint(bucket.Quota.Objects, " objects"))
+	}
+	if bucket.HasReachedQuota {
+		parts = append(parts, "reached")
+	}
+	return cmp.Or(strings.Join(parts, ", "), "-")
 }

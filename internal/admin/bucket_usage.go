@@ -37,20 +37,8 @@ func (c *Client) GetBucketUsage(ctx context.Context, cluster topology.Site) (*Us
 	if cluster == 0 {
 		cluster = topology.GetOwner(taken.deployment.Epoch)
 	}
-	var mutex sync.Mutex
-	sums := usageSums{}
-	reads, readContext := errgroup.WithContext(ctx)
-	reads.SetLimit(maxConcurrentUsageReads)
-	for id := range topology.ShardID(taken.deployment.ShardCount) {
-		reads.Go(func() error {
-			return c.readUsagePages(readContext, shardAddress{cluster, id}, func(page *shard.UsagePage) {
-				mutex.Lock()
-				defer mutex.Unlock()
-				sums.addPage(page)
-			})
-		})
-	}
-	if err := reads.Wait(); err != nil {
+	sums, err := c.sumUsage(ctx, cluster, taken.deployment.ShardCount)
+	if err != nil {
 		return nil, err
 	}
 	buckets, err := c.fetchBucketNames(ctx, taken)
@@ -66,6 +54,35 @@ func (c *Client) GetBucketUsage(ctx context.Context, cluster topology.Site) (*Us
 		report.Buckets[name] = sums[id]
 	}
 	return report, nil
+}
+
+// SumUsage returns the usage of cluster by bucket ID. It fails rather than return a partial sum.
+func (c *Client) SumUsage(ctx context.Context, cluster topology.Site) (map[object.BucketID]shard.BucketUsage, error) {
+	taken, err := c.takeSnapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return c.sumUsage(ctx, cluster, taken.deployment.ShardCount)
+}
+
+func (c *Client) sumUsage(ctx context.Context, cluster topology.Site, shardCount int) (map[object.BucketID]shard.BucketUsage, error) {
+	var mutex sync.Mutex
+	sums := usageSums{}
+	reads, readContext := errgroup.WithContext(ctx)
+	reads.SetLimit(maxConcurrentUsageReads)
+	for id := range topology.ShardID(shardCount) {
+		reads.Go(func() error {
+			return c.readUsagePages(readContext, shardAddress{cluster, id}, func(page *shard.UsagePage) {
+				mutex.Lock()
+				defer mutex.Unlock()
+				sums.addPage(page)
+			})
+		})
+	}
+	if err := reads.Wait(); err != nil {
+		return nil, err
+	}
+	return sums, nil
 }
 
 func (c *Client) readUsagePages(ctx context.Context, address shardAddress, visit func(*shard.UsagePage)) error {

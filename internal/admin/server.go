@@ -100,7 +100,7 @@ func NewServer(options ServerOptions) *Server {
 		return listRange(ctx, led, request)
 	})
 	s.handleRecordings()
-	handleShard(s, methodReadUsage, readUsagePage)
+	handleShardWithAccess(s, methodReadUsage, transport.AccessAll, readUsagePage)
 	handleShardAction(s, methodRepairKey, "repair_keys", func(ctx context.Context, led ledShard, key object.Key) (struct{}, error) {
 		return struct{}{}, options.Replication.Repair(ctx, led.id, key)
 	})

@@ -35,6 +35,10 @@ type Bucket struct {
 	ObjectLock       ObjectLockState `json:"object_lock,omitempty"`
 	DefaultRetention RetentionRule   `json:"default_retention,omitzero"`
 
+	Quota BucketSize `json:"quota,omitzero"`
+	// QuotaUsage is the measurement that last changed HasReachedQuota.
+	QuotaUsage BucketSize `json:"quota_usage,omitzero"`
+
 	Tags []object.Pair `json:"tags,omitempty"`
 	// HasVaryingTransitionSize is set together with Lifecycle, and only reported back.
 	HasVaryingTransitionSize bool `json:"has_varying_transition_size,omitempty"`

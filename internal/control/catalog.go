@@ -98,6 +98,7 @@ const (
 	indexDeletingBuckets
 	indexLifecycleBuckets
 	indexFeedBuckets
+	indexQuotaBuckets
 	indexPlaintextSecrets
 	catalogIndexCount
 )
@@ -113,6 +114,7 @@ var indexDefinitions = [catalogIndexCount]struct {
 	indexDeletingBuckets:  {hasLowerPosition, func(r *catalogRow) bool { return r.Bucket != nil && r.Bucket.Deleting }},
 	indexLifecycleBuckets: {hasLowerBucketID, func(r *catalogRow) bool { return r.Bucket != nil && len(r.Bucket.Lifecycle) > 0 }},
 	indexFeedBuckets:      {hasLowerBucketID, func(r *catalogRow) bool { return r.Bucket != nil && r.Bucket.FeedID != 0 }},
+	indexQuotaBuckets:     {hasLowerBucketID, func(r *catalogRow) bool { return r.Bucket != nil && r.Bucket.Quota != BucketSize{} }},
 	indexPlaintextSecrets: {hasLowerPosition, func(r *catalogRow) bool { return r.AccessKey != nil && r.AccessKey.Secret != "" }},
 }
 

@@ -36,6 +36,8 @@ var commandTypes = map[string]reflect.Type{
 	"set_bucket_feed":         reflect.TypeFor[SetBucketFeed](),
 	"set_bucket_tags":         reflect.TypeFor[SetBucketTags](),
 	"set_bucket_durability":   reflect.TypeFor[SetBucketDurability](),
+	"set_bucket_quota":        reflect.TypeFor[SetBucketQuota](),
+	"record_quota_usage":      reflect.TypeFor[RecordQuotaUsage](),
 	"set_notifications":       reflect.TypeFor[SetBucketNotifications](),
 	"set_notification_target": reflect.TypeFor[SetNotificationTarget](),
 	"set_bucket_consistency":  reflect.TypeFor[SetBucketConsistency](),
@@ -98,6 +100,7 @@ var windowedCommands = []reflect.Type{
 	reflect.TypeFor[SetObjectOwnership](), reflect.TypeFor[SetBucketLifecycle](), reflect.TypeFor[ConfirmBucketCreation](),
 	reflect.TypeFor[SetBucketConsistency](), reflect.TypeFor[SetBucketTags](), reflect.TypeFor[SetBucketFeed](),
 	reflect.TypeFor[SetBucketDurability](), reflect.TypeFor[SetBucketNotifications](), reflect.TypeFor[SetBucketObjectLock](),
+	reflect.TypeFor[SetBucketQuota](), reflect.TypeFor[RecordQuotaUsage](),
 }
 
 // Submission is the encoding of a Command on the wire and in the log.

@@ -24,6 +24,7 @@ var commandRoles = map[reflect.Type]pki.Role{
 	reflect.TypeFor[RevokeCertificates]():    pki.RoleManage,
 	reflect.TypeFor[SetBucketConsistency]():  pki.RoleManage,
 	reflect.TypeFor[SetBucketDurability]():   pki.RoleManage,
+	reflect.TypeFor[SetBucketQuota]():        pki.RoleManage,
 	reflect.TypeFor[SetBucketFeed]():         pki.RoleManage,
 	reflect.TypeFor[SetNotificationTarget](): pki.RoleManage,
 	reflect.TypeFor[ChangeSettings]():        pki.RoleManage,

@@ -38,3 +38,19 @@ func TestMergeTakesTheLaterChangeOfEachSettingOfAUser(t *testing.T) {
 		t.Errorf("the lost key of a changed user is %v, and the deleted user is %v", s.GetAccessKey(key.ID), s.FindUser("cat"))
 	}
 }
+
+func TestMergeKeepsAQuota(t *testing.T) {
+	replaced := newAuditedState(t)
+	replaced.createBucket("photos")
+	s, reference := replaced.forkGroup(b), replaced.GetBucket("photos").GetReference()
+	replaced.expectResult(SetBucketQuota{Bucket: reference, Bytes: new(int64(-1))}, ErrInvalid)
+	replaced.applyCommands(SetBucketQuota{Bucket: reference, Bytes: new(int64(100))}, SetBucketQuota{Bucket: reference, Objects: new(int64(5))})
+	s.recoverChanges(replaced.Configuration)
+	s.applyCommands(RecordQuotaUsage{Bucket: reference, Usage: BucketSize{Bytes: 100, Objects: 1}})
+	if bucket := s.GetBucket("photos"); bucket.Quota != (BucketSize{Bytes: 100, Objects: 5}) || !bucket.HasReachedQuota() {
+		t.Errorf("the quota is %+v with the usage %+v, expected 100 bytes, which are reached, and 5 objects", bucket.Quota, bucket.QuotaUsage)
+	}
+	if s.applyCommands(SetBucketQuota{Bucket: reference, Bytes: new(int64(101))}); s.GetBucket("photos").HasReachedQuota() {
+		t.Error("the raised quota is still reached")
+	}
+}

@@ -24,6 +24,7 @@ func (n *Node) serveAdmin() error {
 		admin.ServePurges(n.transport, n.gateway, n.control)
 	}
 	server, client := admin.NewServer(options), admin.NewClient(n.transport, n.control.GetConfiguration().Nodes)
+	n.startQuotaMeasurement(client)
 	if n.s3 != nil {
 		ctx, cancel := context.WithCancel(context.Background())
 		var recorder sync.WaitGroup

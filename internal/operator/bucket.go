@@ -11,12 +11,14 @@ import (
 
 // BucketDescription holds the settings of a bucket that concern an operator.
 type BucketDescription struct {
-	Name        string              `json:"name"`
-	Owner       string              `json:"owner"` // The user's name.
-	CreatedAt   time.Time           `json:"created_at"`
-	Consistency control.Consistency `json:"consistency"`
-	Durability  control.Durability  `json:"durability"`
-	HasFeed     bool                `json:"has_feed"`
+	Name            string              `json:"name"`
+	Owner           string              `json:"owner"` // The user's name.
+	CreatedAt       time.Time           `json:"created_at"`
+	Consistency     control.Consistency `json:"consistency"`
+	Durability      control.Durability  `json:"durability"`
+	HasFeed         bool                `json:"has_feed"`
+	Quota           control.BucketSize  `json:"quota"`
+	HasReachedQuota bool                `json:"has_reached_quota"`
 
 	// The bucket's owner sets these through S3.
 	ObjectLock       string                `json:"object_lock"` // The text of a control.ObjectLockState.
@@ -25,9 +27,10 @@ type BucketDescription struct {
 
 // BucketChange sets the fields of a BucketDescription that are not nil.
 type BucketChange struct {
-	Consistency *control.Consistency
-	Durability  *control.Durability
-	HasFeed     *bool
+	Consistency              *control.Consistency
+	Durability               *control.Durability
+	HasFeed                  *bool
+	QuotaBytes, QuotaObjects *int64
 }
 
 func describeBucket(configuration *control.Configuration, bucket *control.Bucket) BucketDescription {
@@ -35,6 +38,7 @@ func describeBucket(configuration *control.Configuration, bucket *control.Bucket
 	return BucketDescription{
 		Name: bucket.Name, Owner: owner.Name, CreatedAt: bucket.CreatedAt,
 		Consistency: bucket.GetConsistency(), Durability: bucket.GetDurability(), HasFeed: bucket.FeedID != 0,
+		Quota: bucket.Quota, HasReachedQuota: bucket.HasReachedQuota(),
 		ObjectLock: bucket.ObjectLock.String(), DefaultRetention: bucket.DefaultRetention,
 	}
 }
@@ -72,6 +76,11 @@ func (o *Operator) ChangeBucket(ctx context.Context, name string, change BucketC
 	}
 	if change.HasFeed != nil {
 		description.HasFeed, commands = *change.HasFeed, append(commands, control.SetBucketFeed{Bucket: bucket.GetReference(), IsEnabled: *change.HasFeed})
+	}
+	if change.QuotaBytes != nil || change.QuotaObjects != nil {
+		command := control.SetBucketQuota{Bucket: bucket.GetReference(), Bytes: change.QuotaBytes, Objects: change.QuotaObjects}
+		description.Quota, commands = command.ApplyTo(bucket.Quota), append(commands, command)
+		description.HasReachedQuota = description.HasReachedQuota && bucket.QuotaUsage.Reaches(description.Quota)
 	}
 	err = cmp.Or(description.Consistency.Validate(), description.Durability.Validate())
 	for index := 0; index < len(commands) && err == nil; index++ {

@@ -34,6 +34,9 @@ func (r *request) authorizeBucket() (err error) {
 	if err := checkExpectedOwner(r.Headers, expectedOwnerHeader, r.bucket); err != nil {
 		return err
 	}
+	if versionError == nil && r.operation.action == policy.PutObject {
+		return r.checkQuota()
+	}
 	return versionError
 }
 

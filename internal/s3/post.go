@@ -43,6 +43,9 @@ func postObject(r *request) error {
 	if err := r.authorizeAccess(access{action: policy.PutObject, key: r.key, isPreliminary: true}); err != nil {
 		return err
 	}
+	if err := r.checkQuota(); err != nil {
+		return err
+	}
 	getConnection(r.http).isBusy.Store(true)
 	headers := convertFormToHeaders(form, r.Headers)
 	condition, err := r.parseFormCondition(headers)

@@ -4,6 +4,7 @@ package operation
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
+	"github.com/epochstore/epochstore/internal/operator"
 	"github.com/epochstore/epochstore/internal/testutil/testcluster"
 	"github.com/epochstore/epochstore/internal/tools/devcluster"
 )
@@ -60,4 +62,45 @@ func TestSuspensionStopsAUsersKeysAndPublicBuckets(t *testing.T) {
 	cluster.RunCommand("user", "resume", "ann")
 	expectPublicStatus(http.StatusOK)
 	cluster.RequireNoError(uploadText(t, ann, "photos", "dog"))
+}
+
+func TestQuotaRefusesUploadsButNoDrainedWriteAndNoDelete(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, devcluster.Options{})
+	ctx, onA, onB := t.Context(), cluster.NewClient(cluster.GetEndpoints(a)[0]), cluster.NewClient(cluster.GetEndpoints(b)[0])
+	cluster.RequireNoError(onA.MakeBucket(ctx, "photos", minio.MakeBucketOptions{}))
+	cluster.RunCommand("bucket", "set", "photos", "--quota-objects", "2")
+	waitForQuota := func(isReached bool) {
+		cluster.WaitUntil(fmt.Sprint("has_reached_quota is ", isReached), func() bool {
+			return runJSONCommand[[]operator.BucketDescription](cluster, "bucket", "list")[0].HasReachedQuota == isReached
+		})
+	}
+	cluster.CutLink()
+	cluster.RequireNoError(uploadText(t, onA, "photos", "unshipped"))
+	cluster.StopCluster(a)
+	cluster.HealLink()
+	cluster.FailOver(b)
+	cluster.RequireNoError(errors.Join(uploadText(t, onB, "photos", "first"), uploadText(t, onB, "photos", "second")))
+	waitForQuota(true)
+	cluster.WaitUntil("an overwrite is refused", func() bool {
+		return minio.ToErrorResponse(uploadText(t, onB, "photos", "first")).Code == "QuotaExceeded"
+	})
+	source := minio.CopySrcOptions{Bucket: "photos", Object: "first"}
+	_, err := onB.CopyObject(ctx, minio.CopyDestOptions{Bucket: "photos", Object: "third"}, source)
+	expectErrorCode(t, "a copy", err, "QuotaExceeded")
+	if status := postForm(t, cluster, onB, "form"); status != http.StatusForbidden {
+		t.Errorf("a form upload returned status %d, expected 403", status)
+	}
+
+	cluster.BootCluster(a)
+	cluster.WaitUntilDrained()
+	_, err = onB.StatObject(ctx, "photos", "unshipped", minio.StatObjectOptions{})
+	expectErrorCode(t, "HEAD of the drained object", err, "")
+	_, err = onB.CopyObject(ctx, minio.CopyDestOptions{Bucket: "photos", Object: "first", ReplaceMetadata: true, UserMetadata: map[string]string{"kind": "cat"}}, source)
+	expectErrorCode(t, "a self-copy", err, "")
+	for _, key := range []string{"first", "second"} {
+		cluster.RequireNoError(onB.RemoveObject(ctx, "photos", key, minio.RemoveObjectOptions{}))
+	}
+	waitForQuota(false)
+	cluster.WaitUntil("an upload succeeds", func() bool { return uploadText(t, onB, "photos", "third") == nil })
 }

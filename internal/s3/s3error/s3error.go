@@ -74,6 +74,7 @@ const (
 	OperationAborted                  Code = "OperationAborted"
 	OwnershipControlsNotFound         Code = "OwnershipControlsNotFoundError"
 	PreconditionFailed                Code = "PreconditionFailed"
+	QuotaExceeded                     Code = "QuotaExceeded"
 	RequestHeaderSectionTooLarge      Code = "RequestHeaderSectionTooLarge"
 	RequestTimeTooSkewed              Code = "RequestTimeTooSkewed"
 	RequestTimeout                    Code = "RequestTimeout"
@@ -87,7 +88,7 @@ const (
 // GetStatus returns the HTTP status that accompanies the code.
 func (c Code) GetStatus() int {
 	switch c {
-	case AccessDenied, AccessForbidden, InvalidAccessKeyID, RequestTimeTooSkewed, SignatureDoesNotMatch:
+	case AccessDenied, AccessForbidden, InvalidAccessKeyID, QuotaExceeded, RequestTimeTooSkewed, SignatureDoesNotMatch:
 		return http.StatusForbidden
 	case NoSuchBucket, NoSuchBucketPolicy, NoSuchCORSConfiguration, NoSuchKey, NoSuchUpload, NoSuchVersion, ObjectLockConfigurationNotFound,
 		NoSuchChangeFeed, NoSuchLifecycleConfiguration, NoSuchObjectLockConfiguration, NoSuchPublicAccessBlock, NoSuchTagSet, OwnershipControlsNotFound:

@@ -26,6 +26,7 @@ func newNodeCommand() *cobra.Command {
 			func(names []string) (added, removed []string) { return nil, names }),
 		newNodeChangeCommand("replace OLD NEW", "Add one node or witness and remove another, in one step", cobra.ExactArgs(2),
 			func(names []string) (added, removed []string) { return names[1:], names[:1] }),
+		newNodeCancelRemovalCommand(),
 	)
 	return command
 }
@@ -109,6 +110,24 @@ func newNodeChangeCommand(use, description string, checkArguments cobra.Position
 			return err
 		}
 		return printReport(command.OutOrStdout(), listMembers(configuration), false, formatMembers)
+	})
+}
+
+func newNodeCancelRemovalCommand() *cobra.Command {
+	command := &cobra.Command{Use: "cancel-removal NAME...", Short: "Keep nodes that are leaving but not yet retired", Args: cobra.MinimumNArgs(1)}
+	return setOperatorRunner(command, func(command *cobra.Command, client *operator.Operator, _ *config.File, names []string) error {
+		nodes, err := parseNodeIDs(names)
+		if err != nil {
+			return err
+		}
+		retiredDisks, err := client.CancelRemovals(command.Context(), nodes)
+		if err != nil {
+			return err
+		}
+		for _, disk := range retiredDisks {
+			command.PrintErrf("Disk %s is retired. To use it again, run: epochstore disk add %s %s\n", disk.ID, disk.ID.GetNode(), disk.Directory)
+		}
+		return printReport(command.OutOrStdout(), listMembers(client.GetConfiguration()), false, formatMembers)
 	})
 }
 

@@ -78,6 +78,7 @@ var commandTypes = map[string]reflect.Type{
 	"finish_disk_evacuation": reflect.TypeFor[FinishDiskEvacuation](),
 
 	"change_nodes":         reflect.TypeFor[ChangeNodes](),
+	"cancel_removals":      reflect.TypeFor[CancelRemovals](),
 	"retire_node":          reflect.TypeFor[RetireNode](),
 	"set_replicas":         reflect.TypeFor[SetReplicas](),
 	"finish_move":          reflect.TypeFor[FinishMove](),

@@ -142,11 +142,24 @@ func (c *Configuration) hasActiveDisk(node topology.NodeID) bool {
 // FinishDiskEvacuation states that no pack has a fragment on an evacuating disk, or that an operator has given up those that remain.
 type FinishDiskEvacuation struct {
 	ID topology.DiskID
+	// Revision is that of the Configuration from which the check began. It is zero before release.VersionSettledKeys.
+	Revision uint64 `json:",omitempty"`
+}
+
+// PlanEvacuationEnd returns the command for a check of the disk that has begun after c was read.
+func (c *Configuration) PlanEvacuationEnd(id topology.DiskID) FinishDiskEvacuation {
+	if c.ClusterVersion < release.VersionSettledKeys {
+		return FinishDiskEvacuation{ID: id}
+	}
+	return FinishDiskEvacuation{ID: id, Revision: c.Revision}
 }
 
 func (f FinishDiskEvacuation) apply(c *Configuration, _ time.Time) error {
 	if !slices.Contains(c.ListEvacuatingDisks(), f.ID) {
 		return fmt.Errorf("%w: disk %s is not being evacuated", ErrConflict, f.ID)
+	}
+	if f.Revision != 0 && c.ChangeRevisions[makeRemovalRegister(f.ID.GetNode())] > f.Revision {
+		return fmt.Errorf("%w: the removal of the node of disk %s may have been cancelled since revision %d", ErrConflict, f.ID, f.Revision)
 	}
 	c.FindDisk(f.ID).State = DiskRetired
 	return nil

@@ -91,6 +91,7 @@ func (n ChangeNodes) apply(c *Configuration, _ time.Time) error {
 			return newInvalidError("node %s is not a member", id)
 		default:
 			c.Leaving = append(c.Leaving, id)
+			c.recordRemovalChange(id)
 		}
 	}
 	added := slices.DeleteFunc(slices.Clone(n.Add), func(node topology.Node) bool { return slices.Contains(c.Nodes, node) })

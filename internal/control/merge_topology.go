@@ -78,7 +78,7 @@ func (c *Configuration) mergeDisks(replaced *Configuration, site topology.Site) 
 }
 
 // mergeMembers gives each node at site the later of its two states: unknown, member, leaving, retired.
-// A node that has a replica or a vote in c stays leaving until it has none.
+// Only the cancellation of a removal leads back, from leaving to member. A node that has a replica or a vote in c stays leaving until it has none.
 func (c *Configuration) mergeMembers(replaced *Configuration, site topology.Site) {
 	for _, node := range replaced.ListNodes(site) {
 		if !c.IsMember(node.ID) && !c.IsRetired(node.ID) {
@@ -86,9 +86,13 @@ func (c *Configuration) mergeMembers(replaced *Configuration, site topology.Site
 		}
 	}
 	c.sortNodes()
-	for _, id := range slices.Concat(replaced.Leaving, replaced.Retired) {
-		switch {
-		case id.GetSite() != site || c.IsRetired(id):
+	for _, id := range slices.Concat(SubtractNodes(replaced.ListNodeIDs(site), replaced.Leaving), replaced.Leaving, replaced.Retired) {
+		if id.GetSite() != site {
+			continue
+		}
+		switch hasLaterChange := c.mergeCancellation(replaced, id); {
+		case c.IsRetired(id):
+		case !replaced.IsRetired(id) && (hasLaterChange || !slices.Contains(replaced.Leaving, id)):
 		case replaced.IsRetired(id) && c.IsEvacuated(id):
 			c.retireNode(id)
 		case !slices.Contains(c.Leaving, id):

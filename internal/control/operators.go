@@ -29,6 +29,7 @@ var commandRoles = map[reflect.Type]pki.Role{
 	reflect.TypeFor[SetNotificationTarget](): pki.RoleManage,
 	reflect.TypeFor[ChangeSettings]():        pki.RoleManage,
 	reflect.TypeFor[ChangeNodes]():           pki.RoleManage,
+	reflect.TypeFor[CancelRemovals]():        pki.RoleManage,
 	reflect.TypeFor[RegisterDisks]():         pki.RoleManage,
 	reflect.TypeFor[RetireDisk]():            pki.RoleManage,
 	reflect.TypeFor[FinishDiskEvacuation]():  pki.RoleManage,

@@ -64,7 +64,7 @@ func (o *Operator) waitUntilEvacuated(ctx context.Context, isSelected func(topol
 			case !writeOff:
 				return writtenOffCount, fmt.Errorf("the evacuation of disk %s is blocked: %d %w", id, count, ErrEvacuationBlocked)
 			default:
-				if _, err := o.submitIdempotent(ctx, control.FinishDiskEvacuation{ID: id}); err != nil && !errors.Is(err, control.ErrConflict) {
+				if _, err := o.submitIdempotent(ctx, configuration.PlanEvacuationEnd(id)); err != nil && !errors.Is(err, control.ErrConflict) {
 					return writtenOffCount, err
 				}
 				writtenOffCount += count

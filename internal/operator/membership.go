@@ -35,11 +35,22 @@ func (o *Operator) ChangeNodes(ctx context.Context, added []topology.Node, remov
 	return CheckStaying(configuration, added)
 }
 
+// CancelRemovals returns leaving nodes to service, and lists their disks that are retired.
+func (o *Operator) CancelRemovals(ctx context.Context, nodes []topology.NodeID) ([]control.Disk, error) {
+	configuration, err := o.submitIdempotent(ctx, control.CancelRemovals{Nodes: nodes})
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(slices.Clone(configuration.Disks), func(disk control.Disk) bool {
+		return disk.State != control.DiskRetired || !slices.Contains(nodes, disk.ID.GetNode())
+	}), nil
+}
+
 // CheckStaying returns ErrConflict if one of nodes is leaving or retired in configuration.
 func CheckStaying(configuration *control.Configuration, nodes []topology.Node) error {
 	for _, node := range nodes {
 		if slices.Contains(configuration.Leaving, node.ID) || configuration.IsRetired(node.ID) {
-			return fmt.Errorf(`%w: node %s is leaving or retired, which cannot be undone; create a successor with "epochstore node create --succeed %[2]s"`, control.ErrConflict, node.ID)
+			return fmt.Errorf(`%w: node %s is leaving or retired; keep a leaving node with "epochstore node cancel-removal %[2]s", or create a successor with "epochstore node create --succeed %[2]s"`, control.ErrConflict, node.ID)
 		}
 	}
 	return nil
@@ -48,7 +59,7 @@ func CheckStaying(configuration *control.Configuration, nodes []topology.Node) e
 // CheckRemoved returns ErrConflict if one of removed is a member of configuration, in which no node is leaving.
 func CheckRemoved(configuration *control.Configuration, removed []topology.NodeID) error {
 	if index := slices.IndexFunc(removed, configuration.IsMember); index >= 0 {
-		return fmt.Errorf("%w: the merge after a forced failover cancelled the removal of node %s, whose failure domain is needed; add a node first", control.ErrConflict, removed[index])
+		return fmt.Errorf("%w: an operator or a merge cancelled the removal of node %s; the merge after a forced failover does so if its failure domain is needed, so add a node first", control.ErrConflict, removed[index])
 	}
 	return nil
 }

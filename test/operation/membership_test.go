@@ -120,3 +120,22 @@ func TestPrimarySurvivesTheWitnessAfterALongOutage(t *testing.T) {
 	load.expectNoFailure(t)
 	cluster.CheckHistory(load.Driver)
 }
+
+func TestNodeStaysAfterACancelledRemoval(t *testing.T) {
+	cluster := testcluster.Start(t, devcluster.Options{})
+	load := startLoad(t, cluster, cluster.NewDriver(a), nil, routeToLastNode)
+	added := startNewNode(cluster, a)
+	cluster.RunCommand("node", "add", added.String())
+	// While the only target of some of its replicas is down, the node cannot finish leaving.
+	kept := topology.NewNodeID(a, 0)
+	cluster.KillNode(added)
+	cluster.RunCommand("node", "remove", kept.String(), "--no-wait")
+	cluster.RunCommand("node", "cancel-removal", kept.String())
+	cluster.RequireNoError(cluster.StartCluster(a))
+	cluster.RunCommand("node", "add", kept.String()) // It fails for a leaving node, and waits for the moves.
+	if count := getMember(cluster, kept).ReplicaCount; count < 4 {
+		t.Errorf("the kept node has %d of 18 replicas", count)
+	}
+	load.finish()
+	cluster.CheckHistory(load.Driver)
+}

@@ -20,7 +20,8 @@ import (
 func (s *Service) newEvacuationTask() func(context.Context) error {
 	var fenced []topology.DiskID
 	return func(ctx context.Context) error {
-		view, evacuating := s.options.Packs.GetView(), s.options.Control.GetConfiguration().ListEvacuatingDisks()
+		configuration := s.options.Control.GetConfiguration()
+		view, evacuating := s.options.Packs.GetView(), configuration.ListEvacuatingDisks()
 		evacuating = slices.DeleteFunc(evacuating, func(id topology.DiskID) bool { return id.GetNode().GetSite() != s.site })
 		lost := slices.DeleteFunc(slices.Clone(evacuating), func(id topology.DiskID) bool { return view.GetCondition(id) != packstore.ConditionLost })
 		spansNodes := slices.ContainsFunc(evacuating, func(id topology.DiskID) bool { return id.GetNode() != evacuating[0].GetNode() })
@@ -30,7 +31,7 @@ func (s *Service) newEvacuationTask() func(context.Context) error {
 			}
 		}
 		fenced = lost
-		return s.finishEvacuations(ctx, view, evacuating)
+		return s.finishEvacuations(ctx, configuration, view, evacuating)
 	}
 }
 
@@ -52,7 +53,7 @@ func (s *Service) abortReservations(ctx context.Context) error {
 
 // finishEvacuations retires those of disks on which no pack has a fragment. A disk that is out of service
 // may return with all its files, however long it has been away, so only an operator can give those up.
-func (s *Service) finishEvacuations(ctx context.Context, view *packstore.View, disks []topology.DiskID) (failures error) {
+func (s *Service) finishEvacuations(ctx context.Context, configuration *control.Configuration, view *packstore.View, disks []topology.DiskID) (failures error) {
 	for _, id := range disks {
 		unrecoverableCount, isSettled, err := s.checkEvacuation(ctx, id)
 		isEmpty := isSettled && unrecoverableCount == 0
@@ -60,7 +61,7 @@ func (s *Service) finishEvacuations(ctx context.Context, view *packstore.View, d
 			isEmpty, err = transport.CallJSON[bool](ctx, s.options.Transport, id.GetNode(), transport.LaneBackground, methodCheckEvacuated, id)
 		}
 		if isEmpty {
-			err = s.submitCommand(ctx, control.FinishDiskEvacuation{ID: id})
+			err = s.submitCommand(ctx, configuration.PlanEvacuationEnd(id))
 		}
 		failures = errors.Join(failures, err)
 	}

@@ -20,7 +20,7 @@ func newCertificatesCommand() *cobra.Command {
 		command.Printf("Renewed the certificates in %s.\nCopy them to the hosts, in any order. Nodes need no restart; reload HAProxy.\n", file.GetCertificateDirectory())
 		return nil
 	}
-	command := newGroupCommand("certificates", "Issue, revoke and renew the certificates of a deployment")
-	command.AddCommand(renew, newCertificateIssueCommand(), newCertificateRevokeCommand(), newCertificateListCommand())
+	command := newGroupCommand("certificates", "Issue, revoke, renew and rotate the certificates of a deployment")
+	command.AddCommand(renew, newCertificateIssueCommand(), newCertificateRevokeCommand(), newCertificateListCommand(), newCertificateRotationCommand())
 	return command
 }

@@ -39,7 +39,23 @@ func (f *File) RenewCertificates() error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(authority.Renew(f.GetCertificateDirectory()), f.issueIdentities(authority), f.reissueS3Certificate(authority))
+	if err := authority.Renew(f.GetCertificateDirectory()); err != nil {
+		return err
+	}
+	return errors.Join(f.issueIdentities(authority), f.reissueS3Certificate(authority, authority))
+}
+
+// ReissueWithSuccessor makes the next authority of a rotation the one that signs, and reissues the certificates with new keys.
+func (f *File) ReissueWithSuccessor() error {
+	previous, err := pki.ActivateSuccessor(f.GetCertificateDirectory())
+	if err != nil {
+		return err
+	}
+	successor, err := f.loadAuthority()
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.issueIdentities(successor), f.reissueS3Certificate(previous, successor))
 }
 
 // IssueOperatorCertificate writes the certificate and the key of a named operator to outputDirectory.
@@ -74,14 +90,14 @@ func (f *File) issueIdentities(authority *pki.Authority) error {
 }
 
 // reissueS3Certificate replaces the generated HTTPS certificate, if there is one.
-// It never replaces one from another authority.
-func (f *File) reissueS3Certificate(authority *pki.Authority) error {
+// It never replaces one that previous has not issued.
+func (f *File) reissueS3Certificate(previous, authority *pki.Authority) error {
 	directory := f.GetCertificateDirectory()
 	current, err := tls.LoadX509KeyPair(pki.GetPaths(directory, S3Identity))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	if err != nil || !authority.HasIssued(current.Leaf) {
+	if err != nil || !previous.HasIssued(current.Leaf) {
 		return err
 	}
 	return authority.SaveServer(directory, S3Identity, f.listS3Hosts())

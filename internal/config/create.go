@@ -128,7 +128,7 @@ func (f *File) AddNode(node Node) error {
 		return err
 	}
 	if !slices.Equal(updated.listS3Hosts(), f.listS3Hosts()) {
-		if err := updated.reissueS3Certificate(authority); err != nil {
+		if err := updated.reissueS3Certificate(authority, authority); err != nil {
 			return err
 		}
 	}

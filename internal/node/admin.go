@@ -8,6 +8,8 @@ import (
 	"github.com/epochstore/epochstore/internal/admin"
 	"github.com/epochstore/epochstore/internal/admin/console"
 	"github.com/epochstore/epochstore/internal/admin/metrics"
+	"github.com/epochstore/epochstore/internal/network/transport"
+	"github.com/epochstore/epochstore/internal/operator"
 )
 
 // serveAdmin answers the operator's commands, and serves the console and the metrics on admin_address.
@@ -24,6 +26,7 @@ func (n *Node) serveAdmin() error {
 		admin.ServePurges(n.transport, n.gateway, n.control)
 	}
 	server, client := admin.NewServer(options), admin.NewClient(n.transport, n.control.GetConfiguration().Nodes)
+	transport.HandleJSON(n.transport, operator.MethodGetAuthorityUse, transport.AccessOperator, n.handleGetAuthorityUse)
 	n.startQuotaMeasurement(client)
 	if n.s3 != nil {
 		ctx, cancel := context.WithCancel(context.Background())

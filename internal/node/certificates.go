@@ -1,10 +1,13 @@
 package node
 
 import (
+	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/network/pki"
+	"github.com/epochstore/epochstore/internal/topology"
 )
 
 // loadCertificates loads the node's certificates, and follows their files from then on.
@@ -29,4 +32,12 @@ func (n *Node) getCertificateExpiries() map[string]time.Time {
 		expiries["s3"] = n.s3TLS.GetExpiry()
 	}
 	return expiries
+}
+
+func (n *Node) handleGetAuthorityUse(_ context.Context, _ topology.NodeID, encoded []byte) (pki.AuthorityUse, error) {
+	authority, err := x509.ParseCertificate(encoded)
+	if err != nil {
+		return pki.AuthorityUse{}, err
+	}
+	return n.transport.GetAuthorityUse(authority), nil
 }

@@ -3,11 +3,43 @@ package operator
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/network/pki"
+	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/topology"
 )
+
+// MethodGetAuthorityUse takes the DER encoding of an authority's certificate, and returns the node's pki.AuthorityUse.
+const MethodGetAuthorityUse transport.Method = 586
+
+// ConfirmAuthority returns an error unless every member answers, and its use of authority and the operator's own satisfy condition.
+// A member that is down counts as unconfirmed, because the next step of a rotation would lock it out with its backlog.
+func (o *Operator) ConfirmAuthority(ctx context.Context, authority *pki.Authority, expectation string, condition func(pki.AuthorityUse) bool) error {
+	if !condition(o.transport.GetAuthorityUse(authority.GetCertificate())) {
+		return fmt.Errorf("the operator who runs this command does not %s; nothing was changed", expectation)
+	}
+	configuration, err := o.Refresh(ctx)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, bootTimeout)
+	defer cancel()
+	members := configuration.ListMemberIDs()
+	confirmed := controlrpc.CallNodes(members, func(node topology.NodeID) error {
+		use, err := transport.CallJSON[pki.AuthorityUse](ctx, o.transport, node, transport.LaneRequest, MethodGetAuthorityUse, authority.GetCertificate().Raw)
+		if err == nil && !condition(use) {
+			return control.ErrConflict
+		}
+		return err
+	})
+	if missing := control.SubtractNodes(members, confirmed); len(missing) > 0 {
+		return fmt.Errorf("nodes %v are unreachable or do not %s; copy their files, or remove those that are lost; nothing was changed", missing, expectation)
+	}
+	return nil
+}
 
 // RevokeCertificates returns once every reachable member refuses the certificates of revocation. Its result lists the other members.
 func (o *Operator) RevokeCertificates(ctx context.Context, revocation pki.Revocation) (unreachable []topology.NodeID, err error) {

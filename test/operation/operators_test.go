@@ -166,3 +166,42 @@ func TestRevocationsAndAuditEntriesSurviveAForcedFailover(t *testing.T) {
 		}
 	}
 }
+
+func TestRotationOfTheAuthorityWaitsForEveryMember(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, devcluster.Options{})
+	load := startLoad(t, cluster, cluster.NewDriver(a), nil, routeToLastNode)
+	file, err := config.Load(issueOperator(t, cluster, "ann", pki.RoleObserve).configPath)
+	cluster.RequireNoError(err)
+	outdated, err := operator.Dial(file)
+	cluster.RequireNoError(err)
+	defer outdated.Close()
+	callNode := func() error {
+		_, err := outdated.GetReport(t.Context(), topology.NewNodeID(a, 0), 0)
+		return err
+	}
+	cluster.RequireNoError(callNode())
+	// All nodes share one certificate directory, and each reloads it within a second.
+	runStep := func(name string) {
+		cluster.WaitUntil("step "+name+" succeeds", func() bool {
+			_, err := cluster.TryCommand("certificates", "rotate", name)
+			return err == nil
+		})
+	}
+	expectRefusal(t, cluster, "no rotation", "certificates", "rotate", "reissue")
+	runStep("trust")
+	expectRefusal(t, cluster, "in progress", "certificates", "renew")
+	expectRefusal(t, cluster, "a certificate of the next authority", "certificates", "rotate", "finish")
+	runStep("reissue")
+	away := topology.NewNodeID(b, 1)
+	cluster.KillNode(away)
+	expectRefusal(t, cluster, away.String(), "certificates", "rotate", "finish")
+	cluster.BootCluster(b)
+	cluster.RequireNoError(callNode())
+	runStep("finish")
+	runStep("check")
+	cluster.WaitUntil("the connection of the old authority is closed", func() bool { return callNode() != nil })
+	load.waitForWrites()
+	load.finish()
+	cluster.CheckHistory(load.Driver)
+}

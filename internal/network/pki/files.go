@@ -47,8 +47,15 @@ func (a *Authority) SaveServer(directory, name string, hosts []string) error {
 	return savePair(directory, name, certificate)
 }
 
-// LoadAuthority reads what Authority.Save wrote.
+// LoadAuthority returns the authority that signs: the one that Authority.Save wrote, or its successor after ActivateSuccessor.
 func LoadAuthority(directory string) (*Authority, error) {
+	if successor, isSigning, err := LoadSuccessor(directory); isSigning || err != nil && !errors.Is(err, ErrNoRotation) {
+		return successor, err
+	}
+	return loadAuthorityFiles(directory)
+}
+
+func loadAuthorityFiles(directory string) (*Authority, error) {
 	certificate, err := tls.LoadX509KeyPair(GetPaths(directory, authorityName))
 	if err != nil {
 		return nil, fmt.Errorf("load the certificate authority: %w", err)

@@ -1,8 +1,10 @@
 package pki
 
 import (
+	"cmp"
 	"crypto/rand"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"time"
 )
@@ -10,6 +12,9 @@ import (
 // Renew extends the authority's validity and writes its certificate to directory. Its name and key
 // stay, so the old and the new certificate both verify everything that it has issued or will issue.
 func (a *Authority) Renew(directory string) error {
+	if _, _, err := LoadSuccessor(directory); !errors.Is(err, ErrNoRotation) {
+		return cmp.Or(err, errors.New("a rotation of the certificate authority is in progress; finish it instead"))
+	}
 	template := *a.certificate.Leaf
 	template.SerialNumber, template.NotAfter = nil, time.Now().Add(validity)
 	encoded, err := x509.CreateCertificate(rand.Reader, &template, &template, template.PublicKey, a.certificate.PrivateKey)

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"crypto/x509"
 	"fmt"
 	"maps"
 	"slices"
@@ -19,14 +20,15 @@ const maxQueueSize = 32 << 20
 // the queue and one writer goroutine drains it, so frames that are queued
 // together share one TLS record and one system call.
 type connection struct {
-	transport *Transport
-	link      *link           // The owner of a dialed connection; nil for an accepted one.
-	context   context.Context // Canceled by close, which also closes the socket.
-	cancel    context.CancelFunc
-	calls     callTable
-	hasSocket atomic.Bool                   // The dial has succeeded; the handshake may still run.
-	dialer    atomic.Pointer[dialerHistory] // Set by the handshake of an accepted connection.
-	caller    *Caller                       // Set by that handshake if the dialer is an operator.
+	transport       *Transport
+	link            *link           // The owner of a dialed connection; nil for an accepted one.
+	context         context.Context // Canceled by close, which also closes the socket.
+	cancel          context.CancelFunc
+	calls           callTable
+	hasSocket       atomic.Bool                      // The dial has succeeded; the handshake may still run.
+	dialer          atomic.Pointer[dialerHistory]    // Set by the handshake of an accepted connection.
+	caller          *Caller                          // Set by that handshake if the dialer is an operator.
+	peerCertificate atomic.Pointer[x509.Certificate] // Set by every handshake.
 	// hasReceived is set by every socket read and cleared by the monitor.
 	hasReceived atomic.Bool
 	// isAwaitingBytes is set by every request and cleared by every socket read.

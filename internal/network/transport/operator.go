@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"time"
@@ -60,6 +61,11 @@ func GetCaller(ctx context.Context) *Caller {
 // GetOperatorIdentity returns the identity that an operator's transport presents.
 func (t *Transport) GetOperatorIdentity() *pki.OperatorIdentity {
 	return pki.ParseOperator(t.newTLSConfig().Certificates[0].Leaf)
+}
+
+// GetAuthorityUse says how far the transport's next handshake has adopted authority.
+func (t *Transport) GetAuthorityUse(authority *x509.Certificate) pki.AuthorityUse {
+	return pki.GetAuthorityUse(t.newTLSConfig(), authority)
 }
 
 // SetRevocations replaces the revocations of operator certificates. They also apply to open connections.

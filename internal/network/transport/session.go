@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -57,14 +56,15 @@ func GetCertificateName(id topology.NodeID) string {
 }
 
 // handshake runs the TLS handshake and sets s.peer from the certificate.
-func (s *session) handshake(ctx context.Context) (err error) {
-	if err := s.tls.HandshakeContext(ctx); err != nil {
+func (s *session) handshake(c *connection) (err error) {
+	if err := s.tls.HandshakeContext(c.context); err != nil {
 		return err
 	}
 	state := s.tls.ConnectionState()
 	if state.NegotiatedProtocol != protocolName {
 		return fmt.Errorf("peer does not speak wire format %q", protocolName)
 	}
+	c.peerCertificate.Store(state.PeerCertificates[0])
 	if s.operator = pki.ParseOperator(state.PeerCertificates[0]); s.operator == nil {
 		s.peer, err = topology.ParseNodeID(state.PeerCertificates[0].Subject.CommonName)
 	}
@@ -95,7 +95,7 @@ func (t *Transport) dialSession(c *connection, node topology.Node, lane Lane) (*
 	t.offerHistory(config)
 	s := &session{socket: newSocket(c, raw)}
 	s.tls = tls.Client(s.socket, config)
-	if err := s.handshake(c.context); err != nil {
+	if err := s.handshake(c); err != nil {
 		return nil, err
 	}
 	if s.peer != node.ID {
@@ -137,7 +137,7 @@ func (t *Transport) serveAccepted(c *connection, s *session) error {
 	s.tls = tls.Server(s.socket, config)
 	timeout := time.AfterFunc(acceptHandshakeTimeout, c.cancel)
 	defer timeout.Stop()
-	if err := s.handshake(c.context); err != nil {
+	if err := s.handshake(c); err != nil {
 		t.options.Logger.Debug("peer handshake failed", "address", s.socket.RemoteAddr(), "error", err)
 		return err
 	}

@@ -142,6 +142,9 @@ func New(options Options) (*Transport, error) {
 	t.Handle(methodPiece, receivePiece)
 	t.Handle(methodAssemble, t.assembleRequest)
 	t.startGoroutine(t.runMonitor)
+	if options.GetRenewedTLS != nil {
+		t.startGoroutine(t.closeUntrustedConnections)
+	}
 	return t, nil
 }
 

@@ -117,6 +117,7 @@ time, so its names and figures may be out of date. The [manual](../README.md#doc
 | Entry | Subject |
 |---|---|
 | [catalog-rows](catalog-rows.md) | Buckets and users as rows |
+| [operators-and-tenants](operators-and-tenants.md) | The audit log, roles, sessions and quotas |
 | [cluster-version](cluster-version.md) | Upgrading one node at a time |
 | [old-running-nodes](old-running-nodes.md) | Deleting the code for running nodes of old releases, which was not adopted |
 | [deployment-files](deployment-files.md) | Generating the load balancer's configuration and the units |

@@ -1,0 +1,45 @@
+# Operators, sessions and tenants
+
+`purge --override-policy` and `user rotate root` left no record. One operator certificate had every right for ten years, and a copy of it still worked
+after `certificates renew`. A user whose keys were revoked kept serving a public bucket. The options below were compared by reading, and none was measured.
+
+## The audit log
+
+| Option | Outcome |
+|---|---|
+| Catalog rows named by revision, with tombstones for eviction (64c2604) | With the changes of S3 users in the log, each would leave a tombstone, and a node that misses 4,096 fetches the whole catalog |
+| One ring buffer of rows | Any user could evict the operators' entries with 10,000 bucket changes |
+| A ring buffer each for operators, refusals and users (kept) | A row's name is only an index, so a merge knows an entry by its creation revision |
+
+64c2604 refused `purge` and `compact` without a quorum, and had no entry for a forced failover. A node now stores such entries in an outbox, and submits them later.
+The holds of a switchover are not recorded: every node would commit an entry just before the writes are held.
+
+An audited command changes the catalog, so a node fetches one page before it adopts that Configuration. That includes the first step of an operator's
+failover or switchover, and costs one more round trip to the control leader. An automatic failover has no entry, and does not pay it.
+
+## Revocation
+
+64c2604 revoked the certificates of a name that were issued before a date, which compared the clocks of two hosts. A list of valid certificates would lock
+an operator out after a forced failover from a stale state. A revocation now names either a name for good or a serial number, and a merge takes the union.
+The common name of a named certificate is not `operator`, because a node of an earlier release would give that every right.
+
+## Sessions
+
+A token that is encrypted with the secrets key would fail in a deployment without one, and would complicate that key's rotation. The session's secret is
+instead an HMAC of the token under the parent key's secret. Revoking the parent ends it with no further state.
+A session policy cannot test existing tags, because the rules for tags that have yet to drain evaluate only the bucket's policy.
+
+## Quotas
+
+A share of the quota for each shard would be exact only for many small objects, and a shard would have to tell a drained write from a user's. The control
+leader instead sums the shards' counters, and commits only a crossing of the limit. The price is an overshoot of a few seconds of uploads.
+
+## Cancelling a removal
+
+The merge took the later of member, leaving and retired, which would undo a cancellation. A register for each node now orders removals and cancellations; retirement
+still wins. A check that found a disk empty during a first removal could have retired it during a second, so that command now carries its revision.
+
+## What failed
+
+The first session test got 500 for every request, because `Policy.UsesSourceAddress` had so far been called only on a bucket that has a policy.
+The interval of the quota's measurement was at first ten times the duration of the last one. A measurement that waits out a failover then postpones the next by up to a minute.

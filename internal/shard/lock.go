@@ -28,14 +28,18 @@ type LockRequest struct {
 	LegalHold object.LegalHold
 }
 
-// mustAwaitSettlement reports whether the removal or lock edit of record could meet an unmerged one. r may be nil.
-func (r *LockRequest) mustAwaitSettlement(tx *transaction, record *object.Record, isRemoval bool) bool {
-	if r == nil || !r.IsVersionUnsettled && r.ForcedIncarnation <= tx.state.ReconciledIncarnation {
+// mustAwaitSettlement reports whether w, a removal or lock edit of record, could meet an unmerged one.
+func (w *Write) mustAwaitSettlement(tx *transaction, record *object.Record) bool {
+	if r := w.Lock; r == nil || !r.IsVersionUnsettled && r.ForcedIncarnation <= tx.state.ReconciledIncarnation {
 		return false
+	}
+	isRemoval, version := w.Operation == OperationDelete, record.Content.Version
+	if w.Versioning != VersioningExact { // An unshipped upload may be current above a self-copy.
+		version = record.Content.GetOrigin()
 	}
 	// A named delete marker never has a lock, and no earlier epoch knows a version of this one.
 	removesMarker := isRemoval && record.IsVisible() && record.Content.Flags.IsDeleteMarker() && record.GetVersionID() != object.NullVersionID
-	return !removesMarker && record.Content.GetOrigin().Epoch < tx.state.Version.Epoch
+	return !removesMarker && version.Epoch < tx.state.Version.Epoch
 }
 
 // allowsRemoval reports whether a write may replace content. Without a LockRequest, no retention has ended.

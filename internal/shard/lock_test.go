@@ -10,7 +10,7 @@ import (
 func TestLockEditAwaitsTheReconciliationOfAForcedCluster(t *testing.T) {
 	tx := &transaction{Shard: new(Shard)}
 	tx.state.Version.Epoch = 1002
-	request := &LockRequest{ForcedIncarnation: 1002}
+	write := &Write{Operation: OperationEditLock, Lock: &LockRequest{ForcedIncarnation: 1002}}
 	for _, test := range []struct {
 		contentEpoch object.Epoch
 		reconciled   uint32
@@ -18,7 +18,7 @@ func TestLockEditAwaitsTheReconciliationOfAForcedCluster(t *testing.T) {
 	}{{1, 0, true}, {1002, 0, false}, {1, 1002, false}} {
 		tx.state.ReconciledIncarnation = test.reconciled
 		record := &object.Record{Content: object.Content{Version: object.Version{Epoch: test.contentEpoch, Sequence: 1}}}
-		if actual := request.mustAwaitSettlement(tx, record, false); actual != test.expected {
+		if actual := write.mustAwaitSettlement(tx, record); actual != test.expected {
 			t.Errorf("%+v: mustAwaitSettlement returned %t", test, actual)
 		}
 	}

@@ -33,7 +33,7 @@ func (w *Write) changeVersion(tx *transaction, result *WriteResult) (status Writ
 	if err != nil || status != StatusApplied {
 		return status, err
 	}
-	if w.Lock.mustAwaitSettlement(tx, &row.Record, w.Operation == OperationDelete) {
+	if w.mustAwaitSettlement(tx, &row.Record) {
 		return StatusKeyUnsettled, nil
 	}
 	result.Target = new(row.Record.Content.GetVersionInfo())

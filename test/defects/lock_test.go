@@ -11,10 +11,10 @@ func TestKeySearchCatchesDefectsOfObjectLock(t *testing.T) {
 		space, property string
 	}{
 		"an unsettled version is removed": {patch{
-			"internal/shard/lock.go", "return !removesMarker && record", "return !isRemoval && !removesMarker && record",
+			"internal/shard/lock.go", "return !removesMarker && version", "return !isRemoval && !removesMarker && version",
 		}, "holds", "lock"},
 		"an unsettled version is locked": {patch{
-			"internal/shard/lock.go", "return !removesMarker && record", "return isRemoval && !removesMarker && record",
+			"internal/shard/lock.go", "return !removesMarker && version", "return isRemoval && !removesMarker && version",
 		}, "shortening", "lock"},
 		"the current version settles the others": {patch{
 			"internal/gateway/lock.go", "bucket, write.GetReadKey(), 0)", "bucket, write.Key.GetObjectKey().MakeVersionKey(object.CurrentVersionID), 0)",

@@ -31,6 +31,7 @@ var lockSpaces = []space{
 	{"current", []string{"enable enable-lock upload"}, "upload-chunked hold remove#1 pull to-primary@1", bounds{2, 2, 1}},
 	{"lifecycle", []string{"enable enable-lock upload upload", "enable enable-lock upload-short-compliance add-marker"}, "hold#1 compliance#1 expire collect", bounds{2, 1, 2}},
 	{"self-copies", []string{"enable enable-lock upload", "enable enable-lock upload-held"}, "self-copy self-copy-held hold#1 remove#1 remove#2 pull", bounds{2, 1, 2}},
+	{"new-self-copies", []string{"enable enable-lock upload"}, "self-copy hold#2 remove#2", bounds{3, 2, 1}},
 	{"null-versions", []string{"upload enable enable-lock"}, "hold#1 remove#1 self-copy-held expire pull", bounds{2, 1, 2}},
 	{"enabling", []string{"enable upload"}, "try-purge enable-lock self-copy-held hold#1 collect", bounds{3, 2, 1}},
 }
@@ -193,7 +194,7 @@ func (e *lockExecution) runLockStep(s *lockStep) (hasEffect bool) {
 func (e *lockExecution) mayRefuse(s *lockStep) bool {
 	configuration := e.control.configuration.Load()
 	if s.target > 0 {
-		if id := e.versions[s.target-1].id; id.Source == (object.Version{}) && id.Version.Epoch == configuration.Epoch {
+		if id := e.versions[s.target-1].id; id.Version.Epoch == configuration.Epoch {
 			return false
 		}
 	}

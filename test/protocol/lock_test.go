@@ -238,13 +238,16 @@ func TestLocksAcrossAFailback(t *testing.T) {
 	promoted.send("DELETE", marker, "").expectStatus(204)
 	promoted.send("DELETE", "held", "").expectStatus(204)
 	promoted.send("DELETE", promoted.putVersion("held"), "").expectStatus(204)
+	selfCopy := "removed?versionId=" + promoted.send("PUT", "removed", "", "x-amz-copy-source", old.bucket+"/removed", "x-amz-metadata-directive", "REPLACE").expectStatus(200).getVersionID()
+	promoted.send("PUT", "removed?legal-hold", formatLegalHold("ON")).expectError(503, "SlowDown")
+	promoted.send("PUT", selfCopy+"&legal-hold", formatLegalHold("ON")).expectStatus(200)
 	fresh := promoted.putVersion("fresh")
 	promoted.send("PUT", "fresh?legal-hold", formatLegalHold("ON")).expectStatus(200)
 	cluster.BootCluster(topology.ClusterA)
 	cluster.HealLink()
 	cluster.WaitUntilDrained()
 
-	for _, version := range []string{held, unshipped, fresh} {
+	for _, version := range []string{held, unshipped, selfCopy, fresh} {
 		promoted.send("DELETE", version, "").expectDenial()
 	}
 	promoted.send("PUT", removed+"&legal-hold", formatLegalHold("ON")).expectError(404, "NoSuchVersion")

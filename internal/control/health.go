@@ -21,12 +21,15 @@ type Health struct {
 	SlowNodes []SlowNode `json:"slow_nodes,omitempty"`
 	// OtherSlowNodes lists the slow nodes that keep their work, because too many are slow.
 	OtherSlowNodes []SlowNode `json:"other_slow_nodes,omitempty"`
+	// LateNodes lists the nodes of the primary that answer somewhat later than the others. They lose only their leaderships.
+	LateNodes []topology.NodeID `json:"late_nodes,omitempty"`
 }
 
 // Equal reports whether h and other state the same.
 func (h Health) Equal(other Health) bool {
 	return slices.Equal(h.UnavailableShards, other.UnavailableShards) && h.IsFailoverBlocked == other.IsFailoverBlocked &&
-		slices.Equal(h.NodesWithoutSpace, other.NodesWithoutSpace) && slices.Equal(h.SlowNodes, other.SlowNodes) && slices.Equal(h.OtherSlowNodes, other.OtherSlowNodes)
+		slices.Equal(h.NodesWithoutSpace, other.NodesWithoutSpace) && slices.Equal(h.SlowNodes, other.SlowNodes) && slices.Equal(h.OtherSlowNodes, other.OtherSlowNodes) &&
+		slices.Equal(h.LateNodes, other.LateNodes)
 }
 
 // RecordHealth replaces the Health of a cluster.
@@ -37,7 +40,7 @@ type RecordHealth struct {
 
 // GetClusterVersion implements release.VersionedCommand.
 func (r RecordHealth) GetClusterVersion() release.ClusterVersion {
-	if len(r.Health.OtherSlowNodes) > 0 {
+	if len(r.Health.OtherSlowNodes) > 0 || len(r.Health.LateNodes) > 0 {
 		return release.VersionSettledKeys
 	}
 	return release.MinClusterVersion

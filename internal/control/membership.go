@@ -56,7 +56,9 @@ func (c *Configuration) ListAssignments(node topology.NodeID) []multiraft.Assign
 	}
 	if cluster := c.Clusters[node.GetSite()]; cluster != nil {
 		slowNodes := cluster.Health.ListSlowNodeIDs()
-		for shard, replicas := range placement.ReplaceLeaders(cluster.Placement, slowNodes) {
+		// The first step prefers a late node to a slow one in a shard that has no other replica.
+		shards := placement.ReplaceLeaders(placement.ReplaceLeaders(cluster.Placement, slowNodes), slices.Concat(slowNodes, cluster.Health.LateNodes))
+		for shard, replicas := range shards {
 			if slices.Contains(replicas, node) || slices.Contains(cluster.Departing[topology.ShardID(shard)], node) {
 				restore := cluster.Restores[topology.ShardID(shard)]
 				assignments = append(assignments, multiraft.Assignment{

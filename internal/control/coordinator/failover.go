@@ -28,6 +28,7 @@ type failureDetector struct {
 	// silentRounds counts, for each shard, the consecutive rounds without a report.
 	silentRounds map[topology.Site][]int
 	slowNodes    slowNodeDetector
+	lateNodes    lateNodeDetector
 
 	phaseSince time.Time
 	// standbyRounds counts the rounds of the primary's present failure in which the standby was healthy.
@@ -58,6 +59,7 @@ func (d *failureDetector) planRound(v *view) control.Command {
 		}
 		if c.ClusterVersion >= release.VersionSettledKeys {
 			health.OtherSlowNodes = d.slowNodes.listOtherSlowNodes(c.ListNodeIDs(site), health.SlowNodes)
+			health.LateNodes = d.lateNodes.evaluateRound(v, site, health.SlowNodes)
 		}
 		if !health.Equal(c.Clusters[site].Health) {
 			return control.RecordHealth{Cluster: site, Health: health}
@@ -68,7 +70,7 @@ func (d *failureDetector) planRound(v *view) control.Command {
 
 func (d *failureDetector) countSilentRounds(v *view) {
 	if !d.leaderSince.Equal(v.leaderSince) {
-		*d = failureDetector{leaderSince: v.leaderSince, silentRounds: map[topology.Site][]int{}, slowNodes: slowNodeDetector{}}
+		*d = failureDetector{leaderSince: v.leaderSince, silentRounds: map[topology.Site][]int{}, slowNodes: slowNodeDetector{}, lateNodes: lateNodeDetector{}}
 		for _, site := range topology.Clusters {
 			d.silentRounds[site] = make([]int, v.configuration.ShardCount)
 		}

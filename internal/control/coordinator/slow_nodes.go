@@ -31,12 +31,6 @@ const (
 	detectionRoundCount = int(2500 * time.Millisecond / planInterval)
 	// reportRoundCount replaces it for a node that keeps its work, and is only reported.
 	reportRoundCount = int(10 * time.Second / planInterval)
-	// A node may be normal only because it has no work. So the time for which it must be
-	// normal doubles whenever it is slow again within maxRecoveryRoundCount.
-	minRecoveryRoundCount = int(15 * time.Second / planInterval)
-	maxRecoveryRoundCount = int(16 * time.Minute / planInterval)
-	// elevatedRoundPenalty keeps a node slow while it is elevated in a tenth of the rounds, and tolerates noise.
-	elevatedRoundPenalty = 10
 )
 
 // signal holds one kind of latency for the nodes of a cluster that have a measurement.
@@ -114,8 +108,8 @@ func (s signal) isOutlier(node topology.NodeID, groups nodeGroups) bool {
 
 func (s signal) isElevated(node topology.NodeID) bool { return s.getSeverity(node) >= 0.5 }
 
-// measureSignals derives the nodes' latencies from their reports. A round trip counts for both of its
-// ends, and a node gets the lower median over at least two peers, so no single peer can make it slow.
+// measureSignals derives the nodes' latencies from their reports, the round trips first. A round trip counts for both
+// of its ends, and a node gets the lower median over at least two peers, so no single peer can make it slow.
 func (v *view) measureSignals(site topology.Site) []signal {
 	syncs, roundTrips := map[topology.NodeID]time.Duration{}, map[topology.NodeID]time.Duration{}
 	processorWaits := map[topology.NodeID]time.Duration{}
@@ -189,12 +183,8 @@ type latencyHistory struct {
 	// outlierScore rises in each round in which the node is an outlier, and falls twice as fast in the others.
 	outlierScore int
 	symptom      control.Symptom // Of the last round in which it was an outlier.
-	normalRounds int             // Since it became slow, less elevatedRoundPenalty for each other round.
-	// recoveryRoundCount is the normalRounds that end the slow state. It is zero for the minimum.
-	recoveryRoundCount  int
-	roundsSinceRecovery int
-	isSlow              bool
-	capacity            capacityEstimate
+	recovery     recoveryTimer
+	capacity     capacityEstimate
 
 	// severeScore is outlierScore without the gap that an outlier needs. severeSymptom is set from reportRoundCount until zero.
 	severeScore   int
@@ -212,20 +202,7 @@ func (h *latencyHistory) addRound(node topology.NodeID, signals []signal, groups
 		h.outlierScore = max(h.outlierScore-2, 0)
 	}
 	h.updateSevereScore(node, signals, isBusy)
-	if h.normalRounds++; isElevated {
-		h.normalRounds = max(h.normalRounds-elevatedRoundPenalty, 0)
-	}
-	if !isSlow {
-		h.normalRounds = 0
-	}
-	switch h.roundsSinceRecovery++; {
-	case isSlow:
-	case h.isSlow:
-		h.recoveryRoundCount, h.roundsSinceRecovery = min(2*h.getRecoveryRoundCount(), maxRecoveryRoundCount), 0
-	case h.roundsSinceRecovery > maxRecoveryRoundCount:
-		h.recoveryRoundCount = 0
-	}
-	h.isSlow = isSlow
+	h.recovery.addRound(isElevated, isSlow)
 }
 
 func (h *latencyHistory) updateSevereScore(node topology.NodeID, signals []signal, isBusy bool) {
@@ -249,10 +226,6 @@ func (d slowNodeDetector) listOtherSlowNodes(nodes []topology.NodeID, slowNodes 
 	return others
 }
 
-func (h *latencyHistory) getRecoveryRoundCount() int {
-	return cmp.Or(h.recoveryRoundCount, minRecoveryRoundCount)
-}
-
 // evaluateRound adds the current reports to the histories, and returns the nodes of site that are slow now.
 func (d slowNodeDetector) evaluateRound(v *view, site topology.Site) []control.SlowNode {
 	health, nodes, signals := v.configuration.Clusters[site].Health, v.configuration.ListNodeIDs(site), v.measureSignals(site)
@@ -264,10 +237,10 @@ func (d slowNodeDetector) evaluateRound(v *view, site topology.Site) []control.S
 		d[node].addRound(node, signals, groups, v.getTraffic(node), ordinaryTraffic, health.GetSymptom(node) != "")
 	}
 	slowNodes := slices.DeleteFunc(slices.Clone(health.SlowNodes), func(slow control.SlowNode) bool {
-		return !slices.Contains(nodes, slow.Node) || d[slow.Node].normalRounds >= d[slow.Node].getRecoveryRoundCount()
+		return !slices.Contains(nodes, slow.Node) || d[slow.Node].recovery.hasRecovered()
 	})
 	for _, node := range nodes {
-		if history := d[node]; !history.isSlow && history.outlierScore == detectionRoundCount {
+		if history := d[node]; !history.recovery.isMarked && history.outlierScore == detectionRoundCount {
 			if extended := slices.Concat(slowNodes, []control.SlowNode{{Node: node, Symptom: history.symptom}}); groups.admitsSlowNodes(extended) {
 				slowNodes = extended
 			}

@@ -38,6 +38,20 @@ func TestElasticCommandsTakeHalfOfTheApplierBesideUsers(t *testing.T) {
 	}
 }
 
+func TestBurstOfBackgroundCommandsBeginsWithOneCommand(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		group := Group{id: ControlGroup, host: new(Host), leaderTerm: 1, lastSliceAt: time.Now().Add(-time.Second)}
+		prepareElasticGate(&group.elastic)
+		for range maxElasticCommands {
+			_, _, err := group.enqueueProposal(proposal{data: make([]byte, minBackgroundSliceBytes), class: scheduler.ClassDrain})
+			require.NoError(t, err)
+		}
+		if slice := group.takeBackgroundSliceLocked(0); len(slice) != 1 {
+			t.Errorf("the first slice has %d commands, expected 1", len(slice))
+		}
+	})
+}
+
 func TestBackgroundSliceGrowsWithTheTimeSinceThePreviousOne(t *testing.T) {
 	for elapsed, expectedCount := range map[time.Duration]int{time.Millisecond: 1, 13 * time.Millisecond: 3, time.Second: 4} {
 		synctest.Test(t, func(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/epochstore/epochstore/internal/base/wait"
+	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -56,6 +57,8 @@ type voterGate struct {
 	lastMissTick       int
 
 	lateness latenessMeter
+	// latencies holds the times from the proposal of users' entries to the voter's acknowledgement, in the current tick.
+	latencies scheduler.LatencySamples
 }
 
 func (r *replica) usesVoterMarks() bool {
@@ -71,6 +74,7 @@ func (r *replica) gateAcknowledgement(message *raftpb.Message) bool {
 		return false
 	}
 	gate := r.getGate(from)
+	previousIndex := gate.acknowledgedIndex
 	gate.acknowledgedIndex = max(gate.acknowledgedIndex, message.Index)
 	if !r.usesVoterMarks() || message.Index <= gate.releasedIndex { // A repeated acknowledgement can end Raft's probing.
 		gate.releasedIndex = max(gate.releasedIndex, message.Index)
@@ -78,6 +82,7 @@ func (r *replica) gateAcknowledgement(message *raftpb.Message) bool {
 	}
 	quorumIndex := r.getQuorumIndex()
 	r.sampleLateness(quorumIndex)
+	r.sampleCommitLatency(from, previousIndex, message.Index)
 	r.releaseAcknowledgements()
 	for _, voter := range r.applied.membership.voters {
 		if !r.getGate(voter).isExcluded && r.isKnownToLag(voter) && r.lacksCommands(voter, quorumIndex) {

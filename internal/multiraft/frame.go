@@ -23,6 +23,7 @@ const (
 	itemAbsenceReport
 	itemShutdownNotice     // It has no fields, and needs release.VersionKeyUnits.
 	itemRestoredProbeReply // An itemExtendedProbeReply with isRestored. It needs release.VersionSettledKeys.
+	itemCommitLatency      // See reportCommitLatencies. It needs release.VersionSettledKeys.
 )
 
 // maxFrameBytes is the size at which a frame is sent before the end of the round.
@@ -37,6 +38,8 @@ type frameItem struct {
 	probe     probe
 	reply     probeReply
 	absence   absenceReport
+
+	commitLatency time.Duration
 }
 
 func (w *partWriter) writeMessage(group GroupID, message *raftpb.Message) {
@@ -87,6 +90,10 @@ func (w *partWriter) writeAbsenceReport(group GroupID, report absenceReport) {
 	w.writeAbsenceFields(report)
 }
 
+func (w *partWriter) writeCommitLatency(group GroupID, latency time.Duration) {
+	w.writeUvarints(uint64(group), uint64(itemCommitLatency), uint64(latency))
+}
+
 func (d *decoder) readFrameItem(item *frameItem) {
 	item.group, item.kind, item.heartbeat = GroupID(d.readUvarint()), itemKind(d.readUvarint()), heartbeatFields{}
 	switch item.kind {
@@ -122,6 +129,8 @@ func (d *decoder) readFrameItem(item *frameItem) {
 		}
 	case itemAbsenceReport:
 		item.absence = d.readAbsenceReport()
+	case itemCommitLatency:
+		item.commitLatency = time.Duration(d.readUvarint())
 	case itemShutdownNotice:
 	default:
 		d.fail()

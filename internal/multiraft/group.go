@@ -27,8 +27,9 @@ const (
 
 	// pipelineBytes is the size at which queued proposals start an entry at once.
 	pipelineBytes = 512 << 10
-	// maxEntriesInFlight applies to users' entries and to background entries. It is one more than the entryPacer aims at.
-	maxEntriesInFlight = 3
+	// maxEntriesInFlight applies to users' entries and to background entries. The entryPacer aims at two. With the others,
+	// a command that arrives while a replica stalls need not wait for a second round trip after the stall (journal/write-tail.md).
+	maxEntriesInFlight = 8
 	// These bound the background commands that follow one entry of users' commands. Between them, the elasticGate decides.
 	minBackgroundSliceBytes, maxBackgroundSliceBytes = 6 << 10, 128 << 10
 	// maintenanceDivisor limits maintenance to this fraction of the applier's time while users write.
@@ -38,11 +39,11 @@ const (
 )
 
 type proposal struct {
-	data              []byte
-	done              func(result any, err error)
-	class             scheduler.Class
-	term              uint64        // The only term in which it may enter the log, or zero for any.
-	start, stageStart time.Duration // The host's uptime when it was submitted, and when its current stage began.
+	data       []byte
+	done       func(result any, err error)
+	class      scheduler.Class
+	term       uint64        // The only term in which it may enter the log, or zero for any.
+	stageStart time.Duration // The host's uptime when its current stage began.
 }
 
 // Group is the local replica of one Raft group. It is safe for concurrent use.
@@ -77,7 +78,7 @@ type Group struct {
 	// background holds the proposals of the classes that yield to users.
 	background   scheduler.Queue[proposal]
 	lastUserTick int
-	lastSliceAt  time.Time
+	lastSliceAt  time.Time // Or when background stopped being empty, so that a burst begins with a small slice.
 	reads        []func(error)
 	// At the limit of entries or read indexes in flight, a completion starts the
 	// next one, so new requests need not wake the Raft loop.
@@ -150,8 +151,7 @@ func (g *Group) Commit(ctx context.Context, term uint64, data []byte) (any, erro
 }
 
 func (g *Group) submitProposal(next proposal) {
-	next.start = g.host.getUptime()
-	next.stageStart = next.start
+	next.stageStart = g.host.getUptime()
 	isFull, isWaiting, err := g.enqueueProposal(next)
 	switch {
 	case err != nil:
@@ -193,6 +193,9 @@ func (g *Group) enqueueProposal(next proposal) (isFull, isWaiting bool, err erro
 	g.outstandingBytes.Add(int64(len(next.data)))
 	g.outstandingProposals.Add(1)
 	if next.class != scheduler.ClassUser {
+		if g.background.Len() == 0 {
+			g.lastSliceAt = time.Now()
+		}
 		g.background.Push(next.class, next)
 	} else {
 		g.proposals, g.queuedBytes = append(g.proposals, next), g.queuedBytes+len(next.data)
@@ -329,18 +332,13 @@ func (g *Group) endStage(proposals []proposal, ended stage.Stage) {
 		return
 	}
 	now := g.host.getUptime()
+	if ended == stage.Apply {
+		g.host.options.Scheduler.ObserveApplyLatency(now-proposals[0].stageStart, len(proposals))
+	}
 	for index := range proposals {
 		g.host.GetStages().Observe(ended, now-proposals[index].stageStart)
 		proposals[index].stageStart = now
 	}
-	if ended == stage.Apply {
-		g.observeWriteLatency(proposals, now)
-	}
-}
-
-// observeWriteLatency lets the middle one of the users' proposals of an entry stand for all.
-func (g *Group) observeWriteLatency(proposals []proposal, now time.Duration) {
-	g.host.options.Scheduler.ObserveWriteLatency(now-proposals[len(proposals)/2].start, len(proposals))
 }
 
 // isUserEntry reports whether users await the entry of proposals. No entry mixes their commands with others.

@@ -158,6 +158,7 @@ func (r *replica) tickLeadership() {
 	leader.followerShortage = r.findFollowerShortage()
 	r.group.isFollowerFillingDisk.Store(r.hasFollowerFillingDisk())
 	r.recordAbsences()
+	r.reportCommitLatencies()
 	r.updateExclusions()
 	r.observeCommitDelay()
 	leader.window.advanceTick()

@@ -247,6 +247,9 @@ func (l *loop) handleFrame(frame receivedFrame) {
 			replica.handleProbeReply(frame.from, item.reply)
 		case itemAbsenceReport:
 			replica.handleAbsenceReport(item.absence)
+		case itemCommitLatency:
+			l.host.options.Scheduler.ObserveUserRequest()
+			l.host.options.Scheduler.ObserveCommitLatency(item.commitLatency)
 		case itemShutdownNotice:
 			l.shutdownNoticeTicks[frame.from] = l.tick
 		}
@@ -271,19 +274,13 @@ func (l *loop) handleTick() {
 	l.host.expireExports()
 }
 
-// endSchedulerInterval also reports the users' writes that are overdue, because a stalled shard completes none.
 func (l *loop) endSchedulerInterval() {
-	state, now := scheduler.NodeState{ProcessorWait: l.latencies.tickDelay}, l.host.getUptime()
+	state := scheduler.NodeState{ProcessorWait: l.latencies.tickDelay}
 	for _, replica := range l.replicas {
 		if replica.group.id.IsControl() || replica.leader == nil {
 			continue
 		}
 		state.IsFlushBehind = state.IsFlushBehind || replica.group.table.IsFlushBehind()
-		for _, proposed := range replica.proposed {
-			if isUserEntry(proposed.proposals) && now-proposed.uptime > tickInterval {
-				replica.group.observeWriteLatency(proposed.proposals, now)
-			}
-		}
 	}
 	l.host.options.Scheduler.EndInterval(state)
 }

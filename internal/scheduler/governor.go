@@ -2,18 +2,23 @@ package scheduler
 
 import (
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 )
 
-// journal/elastic-share.md gives the reasons for these values.
+// journal/write-tail.md and journal/elastic-share.md give the reasons for these values.
 const (
-	// Elastic work halves its speed for each baseline of added latency, or for each minHalvingDelay if that is longer.
-	minHalvingDelay = 5 * time.Millisecond
-	maxSlowdown     = 32
+	// An added latency counts in multiples of the baseline, or of minReferenceLatency if that is longer.
+	minReferenceLatency = 5 * time.Millisecond
+	maxSlowdown         = 32
+	// The median of filterIntervalCount intervals stands for the latency, so that a stall of the machine has no effect.
+	filterIntervalCount = 5
+	// maxIdleIntervalCount intervals without a sample leave the latency unchanged, because a stalled operation yields none.
+	maxIdleIntervalCount = 10
 	// The slowdown follows a higher latency over about riseIntervalCount intervals, and a lower one over fallIntervalCount.
-	riseIntervalCount, fallIntervalCount = 2, 4
+	riseIntervalCount, fallIntervalCount = 3, 5
 	// A delay that remains above lastingSlowdown has another cause. The latency that counts as normal then rises above
 	// the baseline, by a factor of two in 3.5 s. Below lastingSlowdown it returns four times as slowly.
 	lastingSlowdown              = 4
@@ -22,7 +27,26 @@ const (
 	minBaselineSampleCount = 5
 	// An interval with less elastic work than maxBaselineCost counts toward the baseline.
 	maxBaselineCost = 2 * SliceDuration
+	// These are the slowdowns that one reference latency adds. Another node can take a pack's fragment, but not a shard's records.
+	processorGain, transferGain = 1, 4
 )
+
+// LatencySamples summarizes latencies so that the long ones weigh more. The zero value has no samples.
+type LatencySamples struct {
+	squareSum   float64
+	sampleCount int
+}
+
+// AddSamples adds sampleCount samples of latency.
+func (l *LatencySamples) AddSamples(latency time.Duration, sampleCount int) {
+	l.squareSum += float64(sampleCount) * latency.Seconds() * latency.Seconds()
+	l.sampleCount += sampleCount
+}
+
+// GetRootMeanSquare returns zero unless hasSamples.
+func (l *LatencySamples) GetRootMeanSquare() (latency time.Duration, hasSamples bool) {
+	return time.Duration(math.Sqrt(l.squareSum/float64(max(l.sampleCount, 1))) * float64(time.Second)), l.sampleCount > 0
+}
 
 // governor derives the speed of a node's elastic work from the excess of a latency over its baseline.
 // The speed is a function of that excess and not its integral, so the nodes of a cluster cannot drift apart.
@@ -30,14 +54,14 @@ type governor struct {
 	slowdown atomic.Uint64 // The bits of a float64.
 
 	mutex sync.Mutex
-	// These describe the current interval. The mean of squares weights the tail of the latency.
-	squareSum   float64
-	sampleCount int
+	// These describe the current interval.
+	samples     LatencySamples
 	elasticCost time.Duration
 
-	baseline     medianEstimate
-	halvingCount float64
-	tolerance    float64 // The binary logarithm of the factor between the normal latency and baseline.
+	recentLatencies   []time.Duration // Of the last intervals with samples, oldest first.
+	idleIntervalCount int
+	baseline          medianEstimate
+	tolerance         float64 // The binary logarithm of the factor between the normal latency and baseline.
 }
 
 // getSlowdown returns the factor, from 1 to maxSlowdown, by which elastic work runs below its full speed.
@@ -52,26 +76,30 @@ func (g *governor) addElasticCost(cost time.Duration) {
 func (g *governor) observeLatency(latency time.Duration, sampleCount int) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.squareSum += float64(sampleCount) * latency.Seconds() * latency.Seconds()
-	g.sampleCount += sampleCount
+	g.samples.AddSamples(latency, sampleCount)
 }
 
-// ObserveWriteLatency reports the time that writeCount writes of users have spent at their shard's leader.
-func (s *Scheduler) ObserveWriteLatency(latency time.Duration, writeCount int) {
-	s.writeGovernor.observeLatency(latency, writeCount)
+// ObserveApplyLatency reports the time from the commit of writeCount writes of users until this node, their leader, had applied them.
+func (s *Scheduler) ObserveApplyLatency(latency time.Duration, writeCount int) {
+	s.applyGovernor.observeLatency(latency, writeCount)
 }
 
-// ObserveSyncLatency reports the duration of a sync of the node's log. It delays the writes of the shards that the node follows too.
+// ObserveCommitLatency reports the time that the recent writes of one shard's users took to replicate to or from this node.
+func (s *Scheduler) ObserveCommitLatency(latency time.Duration) {
+	s.writeGovernor.observeLatency(latency, 1)
+}
+
+// ObserveSyncLatency reports the duration of a sync of the node's log.
 func (s *Scheduler) ObserveSyncLatency(latency time.Duration) {
 	s.syncGovernor.observeLatency(latency, 1)
 }
 
 // GetSlowdowns returns the factors by which elastic work on the processors and on the disks runs below its full speed.
 func (s *Scheduler) GetSlowdowns() (processors, disks float64) {
-	processors = s.writeGovernor.getSlowdown()
-	disks = max(processors, s.syncGovernor.getSlowdown())
-	if s.saturation.isSaturated() { // Other processes cause most of the delay.
-		processors, disks = min(processors, lastingSlowdown), max(s.syncGovernor.getSlowdown()/lastingSlowdown, 1)
+	processors = s.applyGovernor.getSlowdown()
+	disks = max(s.writeGovernor.getSlowdown(), s.syncGovernor.getSlowdown())
+	if s.saturation.isSaturated() { // Every stage of a write waits for a processor, and other processes cause most of that.
+		processors, disks = min(max(processors, disks), lastingSlowdown), max(s.syncGovernor.getSlowdown()/lastingSlowdown, 1)
 	}
 	if s.isFlushBehind.Load() {
 		processors = maxSlowdown
@@ -81,7 +109,7 @@ func (s *Scheduler) GetSlowdowns() (processors, disks float64) {
 
 // NodeState is what EndInterval needs besides the latencies.
 type NodeState struct {
-	// ProcessorWait is how late the caller's timer ran. It stands for the delay of reads while nobody writes.
+	// ProcessorWait is how late the caller's timer ran. It delays reads too.
 	ProcessorWait time.Duration
 	// IsFlushBehind means that further merges would soon make every commit wait for the index.
 	IsFlushBehind bool
@@ -90,42 +118,53 @@ type NodeState struct {
 // EndInterval adjusts the speed of elastic work. The node calls it ten times a second.
 func (s *Scheduler) EndInterval(state NodeState) {
 	s.isFlushBehind.Store(state.IsFlushBehind)
-	s.writeGovernor.endInterval(state.ProcessorWait)
-	s.syncGovernor.endInterval(0)
+	s.applyGovernor.endInterval(processorGain, state.ProcessorWait, true)
+	s.writeGovernor.endInterval(transferGain, 0, false)
+	s.syncGovernor.endInterval(transferGain, 0, false)
 }
 
-// endInterval uses idleExcess in place of the excess latency if the interval has no sample.
-func (g *governor) endInterval(idleExcess time.Duration) {
+// endInterval adds extraLatency to that of the interval's samples. An interval without samples is idle unless hasExtraLatency.
+func (g *governor) endInterval(gain float64, extraLatency time.Duration, hasExtraLatency bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	excess := idleExcess
-	if g.sampleCount > 0 {
-		latency := time.Duration(math.Sqrt(g.squareSum/float64(g.sampleCount)) * float64(time.Second))
-		g.updateBaselineLocked(latency)
-		excess = max(latency-g.getNormalLatencyLocked(), 0)
+	if latency, hasSamples := g.samples.GetRootMeanSquare(); hasSamples || hasExtraLatency {
+		g.addLatencyLocked(latency + extraLatency)
+	} else if g.idleIntervalCount++; g.idleIntervalCount > maxIdleIntervalCount {
+		g.recentLatencies = nil
 	}
-	if g.getSlowdown() > lastingSlowdown && excess > 0 && g.sampleCount > 0 {
+	slowdown, excess := g.getSlowdown(), max(g.getFilteredLatencyLocked()-g.getNormalLatencyLocked(), 0)
+	if slowdown > lastingSlowdown && excess > 0 {
 		g.tolerance += toleranceRise
 	} else {
 		g.tolerance = max(g.tolerance-toleranceFall, 0)
 	}
-	if target := float64(excess) / float64(max(g.getNormalLatencyLocked(), minHalvingDelay)); target > g.halvingCount {
-		g.halvingCount = min(g.halvingCount+(target-g.halvingCount)/riseIntervalCount, math.Log2(maxSlowdown))
+	if target := 1 + gain*float64(excess)/float64(max(g.getNormalLatencyLocked(), minReferenceLatency)); target > slowdown {
+		slowdown += (target - slowdown) / riseIntervalCount
 	} else {
-		g.halvingCount += (target - g.halvingCount) / fallIntervalCount
+		slowdown += (target - slowdown) / fallIntervalCount
 	}
-	g.slowdown.Store(math.Float64bits(math.Exp2(g.halvingCount)))
-	g.squareSum, g.sampleCount, g.elasticCost = 0, 0, 0
+	g.slowdown.Store(math.Float64bits(min(slowdown, maxSlowdown)))
+	g.samples, g.elasticCost = LatencySamples{}, 0
 }
 
-func (g *governor) getNormalLatencyLocked() time.Duration {
-	return time.Duration(float64(g.baseline.value) * math.Exp2(g.tolerance))
-}
-
-// updateBaselineLocked keeps the delay that elastic work causes out of the baseline.
-func (g *governor) updateBaselineLocked(latency time.Duration) {
+// addLatencyLocked keeps the delay that elastic work causes out of the baseline.
+func (g *governor) addLatencyLocked(latency time.Duration) {
+	g.recentLatencies, g.idleIntervalCount = append(g.recentLatencies[max(len(g.recentLatencies)+1-filterIntervalCount, 0):], latency), 0
 	hasElasticWork := g.elasticCost >= maxBaselineCost || g.getSlowdown() > lastingSlowdown
-	if !hasElasticWork || latency < g.baseline.value || g.baseline.sampleCount < minBaselineSampleCount {
+	if !hasElasticWork || g.getFilteredLatencyLocked() < g.baseline.value || g.baseline.sampleCount < minBaselineSampleCount {
 		g.baseline.addSample(latency)
 	}
+}
+
+// getFilteredLatencyLocked returns zero for an idle governor.
+func (g *governor) getFilteredLatencyLocked() time.Duration {
+	if len(g.recentLatencies) == 0 {
+		return 0
+	}
+	return slices.Sorted(slices.Values(g.recentLatencies))[len(g.recentLatencies)/2]
+}
+
+// getNormalLatencyLocked lets the tolerance raise a baseline near zero as fast as one of minReferenceLatency.
+func (g *governor) getNormalLatencyLocked() time.Duration {
+	return g.baseline.value + time.Duration(float64(max(g.baseline.value, minReferenceLatency))*(math.Exp2(g.tolerance)-1))
 }

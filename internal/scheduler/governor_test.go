@@ -10,13 +10,13 @@ import (
 
 const testInterval, testBaseline = 100 * time.Millisecond, 4 * time.Millisecond
 
-// runIntervals reports, for duration, the write latency that getLatency returns for the current slowdown. It returns the last slowdown.
+// runIntervals reports, for duration, the commit latency that getLatency returns for the current slowdown. It returns the last slowdown.
 func runIntervals(s *Scheduler, duration time.Duration, hasElasticWork bool, getLatency func(slowdown float64) time.Duration) float64 {
 	for range duration / testInterval {
 		if hasElasticWork {
 			s.writeGovernor.addElasticCost(testInterval / maxSlowdown)
 		}
-		s.ObserveWriteLatency(getLatency(s.writeGovernor.getSlowdown()), 100)
+		s.ObserveCommitLatency(getLatency(s.writeGovernor.getSlowdown()))
 		s.EndInterval(NodeState{})
 	}
 	return s.writeGovernor.getSlowdown()
@@ -44,24 +44,24 @@ func TestElasticWorkSlowsOnlyForAddedLatency(t *testing.T) {
 	for _, baseline := range []time.Duration{testBaseline, 80 * time.Millisecond} {
 		s := newSchedulerWithBaseline(baseline)
 		expectSlowdown(t, "at the baseline", runIntervals(s, time.Minute, true, fixLatency(baseline)), 1, 1.05)
-		expectSlowdown(t, "after 0.2 s of a long delay", runIntervals(s, 2*testInterval, true, fixLatency(12*baseline)), maxSlowdown, maxSlowdown)
-		expectSlowdown(t, "1 s after that delay", runIntervals(s, time.Second, true, fixLatency(baseline)), 1, 1.3)
+		expectSlowdown(t, "after 0.6 s of a long delay", runIntervals(s, 6*testInterval, true, fixLatency(20*baseline)), maxSlowdown, maxSlowdown)
+		expectSlowdown(t, "2.5 s after that delay", runIntervals(s, 25*testInterval, true, fixLatency(baseline)), 1, 1.3)
 	}
 }
 
 func TestDelayFromElasticWorkNeverBecomesTheBaseline(t *testing.T) {
 	s := newSchedulerWithBaseline(testBaseline)
 	getLatency := func(slowdown float64) time.Duration {
-		return testBaseline + time.Duration(float64(20*time.Millisecond)/slowdown)
+		return testBaseline + time.Duration(float64(7500*time.Microsecond)/slowdown)
 	}
-	expectSlowdown(t, "after an hour", runIntervals(s, time.Hour, true, getLatency), 2.7, 2.8)
+	expectSlowdown(t, "after an hour", runIntervals(s, time.Hour, true, getLatency), 2.9, 3.1)
 }
 
 func TestDelayFromAnotherCauseDoesNotSuppressElasticWorkForever(t *testing.T) {
 	s := newSchedulerWithBaseline(testBaseline)
-	delayed := fixLatency(10 * testBaseline)
+	delayed := fixLatency(15 * testBaseline)
 	expectSlowdown(t, "after 1 s", runIntervals(s, time.Second, true, delayed), maxSlowdown, maxSlowdown)
-	expectSlowdown(t, "after 10 s", runIntervals(s, 9*time.Second, true, delayed), 3, 5)
+	expectSlowdown(t, "after 12 s", runIntervals(s, 11*time.Second, true, delayed), 3, 5)
 	runIntervals(s, time.Minute, true, fixLatency(testBaseline))
 	expectSlowdown(t, "after 1 s of the next delay", runIntervals(s, time.Second, true, delayed), maxSlowdown, maxSlowdown)
 }
@@ -75,10 +75,60 @@ func TestElasticWorkSlowsForLateFlushAndForProcessorWait(t *testing.T) {
 	s.EndInterval(NodeState{})
 	processors, _ = s.GetSlowdowns()
 	expectSlowdown(t, "processors after the flush", processors, 1, 1)
-	for range 50 {
-		s.EndInterval(NodeState{ProcessorWait: 2 * minHalvingDelay})
+	for range minBaselineSampleCount {
+		s.EndInterval(NodeState{})
 	}
-	expectSlowdown(t, "without writes", s.writeGovernor.getSlowdown(), 3.9, 4.1)
+	for range 50 {
+		s.applyGovernor.addElasticCost(maxBaselineCost)
+		s.EndInterval(NodeState{ProcessorWait: 2 * minReferenceLatency})
+	}
+	processors, _ = s.GetSlowdowns()
+	expectSlowdown(t, "without writes", processors, 2.9, 3.1)
+}
+
+func TestStallsOfTheMachineDoNotSlowElasticWork(t *testing.T) {
+	s := newSchedulerWithBaseline(testBaseline)
+	for range 20 {
+		expectSlowdown(t, "after a stall of 0.2 s", runIntervals(s, 2*testInterval, true, fixLatency(50*testBaseline)), 1, 1.05)
+		expectSlowdown(t, "between the stalls", runIntervals(s, 3*testInterval, true, fixLatency(testBaseline)), 1, 1.05)
+	}
+}
+
+func TestEachLatencySlowsOnlyTheWorkThatCausesIt(t *testing.T) {
+	const delay = 2 * minReferenceLatency
+	for name, test := range map[string]struct {
+		applyDelay, commitDelay, syncDelay time.Duration
+		isProcessorSlowed, isDiskSlowed    bool
+	}{
+		"apply":  {applyDelay: delay, isProcessorSlowed: true},
+		"commit": {commitDelay: delay, isDiskSlowed: true},
+		"sync":   {syncDelay: delay, isDiskSlowed: true},
+	} {
+		s := New()
+		for index := range 110 {
+			factor := time.Duration(index / 100)
+			s.ObserveApplyLatency(time.Millisecond+factor*test.applyDelay, 1)
+			s.ObserveCommitLatency(testBaseline + factor*test.commitDelay)
+			s.ObserveSyncLatency(time.Millisecond + factor*test.syncDelay)
+			s.EndInterval(NodeState{})
+		}
+		if processors, disks := s.GetSlowdowns(); (processors > 2) != test.isProcessorSlowed || (disks > 2) != test.isDiskSlowed {
+			t.Errorf("a delay of the %s: the slowdown is %.2f for the processors and %.2f for the disks, expected %+v", name, processors, disks, test)
+		}
+	}
+}
+
+func TestSlowdownOutlastsAStallWithoutSamplesButNotTheUsers(t *testing.T) {
+	s := newSchedulerWithBaseline(testBaseline)
+	runIntervals(s, time.Second, true, fixLatency(time.Second))
+	endIntervals := func(count int) float64 {
+		for range count {
+			s.EndInterval(NodeState{})
+		}
+		return s.writeGovernor.getSlowdown()
+	}
+	expectSlowdown(t, "after 1 s without samples", endIntervals(maxIdleIntervalCount), maxSlowdown, maxSlowdown)
+	expectSlowdown(t, "after 4 s without samples", endIntervals(30), 1, 1.05)
 }
 
 func TestDiskIdlesBetweenElasticOperationsWhileUsersAreDelayed(t *testing.T) {

@@ -72,6 +72,6 @@ func TestSaturationBoundsTheGovernorUntilItEnds(t *testing.T) {
 	for range 4 * loadSampleCount {
 		s.saturation.observeLoad(stolenMachineLoad)
 	}
-	processors, _ = s.GetSlowdowns()
-	expectSlowdown(t, "after the saturation", processors, maxSlowdown, maxSlowdown)
+	_, disks := s.GetSlowdowns()
+	expectSlowdown(t, "the disks after the saturation", disks, maxSlowdown, maxSlowdown)
 }

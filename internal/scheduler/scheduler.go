@@ -28,9 +28,9 @@ const drainIdleTimeout = 3 * time.Second
 
 // Scheduler holds the resources of one node. It is safe for concurrent use.
 type Scheduler struct {
-	// writeGovernor slows all elastic work, and syncGovernor that of the disks.
-	writeGovernor, syncGovernor governor
-	isFlushBehind               atomic.Bool
+	// applyGovernor slows the elastic work of the processors. The other two slow that of the disks, and so its transfers.
+	applyGovernor, writeGovernor, syncGovernor governor
+	isFlushBehind                              atomic.Bool
 
 	saturation       saturation
 	batches, replays timeShare // They follow saturation.
@@ -51,7 +51,7 @@ type Scheduler struct {
 func New() *Scheduler {
 	s := &Scheduler{startTime: time.Now(), peers: map[topology.NodeID]*Resource{}}
 	s.network = newNetwork(s)
-	s.processors.initialize(s.getElasticProcessorCount, &s.writeGovernor)
+	s.processors.initialize(s.getElasticProcessorCount, &s.applyGovernor, &s.writeGovernor)
 	s.batches.initialize(s.getBatchCapacity)
 	s.replays.initialize(s.getReplayCapacity)
 	return s

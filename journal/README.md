@@ -50,6 +50,7 @@ time, so its names and figures may be out of date. The [manual](../README.md#doc
 | [elastic-share](elastic-share.md) | Why users suffered on one machine, and background work that follows their latency |
 | [saturated-machine](saturated-machine.md) | Background work that yields while a machine has more runnable threads than cores |
 | [late-replicas](late-replicas.md) | Committing without a replica that is consistently late, and slow failure domains |
+| [write-tail](write-tail.md) | What the slowest writes wait for during a drain, late leaders, and a governor with three signals |
 | [leader-routing](leader-routing.md) | How the load balancer learns each key's leader |
 | [request-routing](request-routing.md) | Leaving a silent leader without a retry storm |
 | [transport](transport.md) | The cost of a message between nodes |

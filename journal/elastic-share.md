@@ -21,7 +21,7 @@ Flush stalls were absent in these runs, and the collector took 0.3 cores. With t
 ## Decision
 
 Each node derives one **slowdown** from the latency of the writes that it leads: a factor of two for each baseline that is added. It divides half of the processors, and sets the depth of each disk.
-[Scheduling](../docs/scheduler.md#the-governor) has the rules.
+[A later entry](write-tail.md) split that latency into three, and made the function linear.
 
 | Choice | Reason |
 |---|---|

@@ -1,0 +1,58 @@
+# What a slow write waits for during a drain
+
+## Problem
+
+No failback had passed the latency gates, and only the means of the stages were known. The question for separate machines: what do the slowest writes wait for, and on which node?
+
+## Method
+
+A temporary build recorded each entry's proposal, arrival, write, sync, acknowledgement, commit and apply on every receiver of the slice (2 x 5 machines, 2.5M changes, 7,500 writes/s).
+Clocks were aligned by the shortest delays. A separate process on each machine timed its own timers, an overwrite with a sync, and UDP echoes. The machines lose up to half of their time to their hosts, and that changes within seconds.
+
+## Where the slowest 2% waited
+
+Milliseconds at the leader, through the follower that the commit waited for. Each run is a single one, and the second had noisier machines.
+
+| | Before the drain | Its first 2 s | The rest | The rest, with 12 entries in flight |
+|---|---|---|---|---|
+| For room among the entries in flight | 15 | 22 | **39** | 12 |
+| The network, both ways | 19 | 37 | **29** | **56** |
+| The follower's log | 14 | 3 | 12 | 3 |
+| The Raft loops and the leader's own log | 1 | 18 | 7 | 5 |
+| Apply, and the wait for it | 1 | **157** | 10 | 10 |
+| Share of these writes at the noisiest leader | 47% | 83% | 34% | **100%** |
+
+- **The limit of three entries in flight doubled every stall.** A command that arrived during one waited for its end, and then for a round trip of its own.
+- **The first 2 s were the corrections without a body.** They arrived as ingest, at 22 MB/s a leader, and passed every limit on elastic work.
+- **A noisy leader sets the p99.** In the second run one node was marked slow. A second was nearly as noisy, and received a third shard.
+- **The network's delay is outside the server.** An echo between two quiet receivers rose from a mean of 1.6 ms and a p97 of 2.2 to 3.2 and 8.3 ms, at about 200 MB/s of fragments each. To the noisy one it rose from 7 and 18 to 19 and 47.
+
+Wrong guesses: the collector ran about once a second, and its longest traced pause was 4 ms. The log's write and sync took what the separate process's did, so they wait for no journal commit.
+Fragments have their own connections. TCP's BBR paced the Raft connections at over 200 MB/s; a run with Reno showed no gain that could be told from the noise, and it was left out.
+
+## Decisions
+
+**Eight entries in flight.** The pacer still starts two for each replication time, so the others are used only during a stall. A burst of merges now begins with one command, not with 8 ms of them.
+
+**Late nodes lead nothing.** Marking a node slow also takes its fragments, which narrows the code of a small cluster, so that mark must stay rare. Leadership alone is cheap to move since senders build the packs.
+That reverses [an earlier finding](slow-nodes.md#marking-only-a-node-whose-demotion-pays), from the time when a leader encoded its shard's bodies. The threshold lies between the round trips of the two runs:
+in the first one's baseline all nodes were within 1.3 times the median, and in the second's the two noisy ones were at 2.2 and 3.1 times.
+
+**The governor has three signals.** One latency, a write's whole time at its leader, had slowed both records and fragments.
+
+| Defect | Change |
+|---|---|
+| Without any drain, the slowdown's p90 was 2.3 to 4.3 on seven of ten nodes, because one stall raised it | The median of five intervals, and a linear function in place of an exponential one |
+| A leader slowed its own work for a noisy follower | It takes its fastest follower's latency |
+| A follower did not know that it delayed commits, and one that led nothing never yielded | Its leaders tell it, unless it is excluded |
+| Fragments in the network slowed the merging of records, which no other node can take over | Merges follow only the apply stage and the wait for a processor |
+
+**The exclusion of late followers stays as it is.** The recorded acknowledgements were replayed under other rules:
+
+| Rule | Replication p99 during the drain, in the two runs | Share of the time with an exclusion |
+|---|---|---|
+| The mean lateness (kept) | 30, 52 ms | 39%, 46% |
+| Its root mean square | 30, 52 | 48%, 54% |
+| The same, and a score that falls as slowly as it rises | 28, 52 | 69%, 65% |
+
+The present rule already removes a clearly noisy follower: one shard had a p99 of 15 ms, where waiting for all would have given 60. A stricter one costs availability for under a tenth of the p99.

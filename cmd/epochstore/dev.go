@@ -64,6 +64,7 @@ func newDevUpCommand(directory *string) *cobra.Command {
 	flags.IntVar(&options.BasePort, "base-port", 0, "`port` of the single endpoint; the nodes use the next 6 x nodes + 9 (default: free ports)")
 	flags.BoolVar(&options.HTTPS, "https", false, "serve S3 over HTTPS")
 	flags.BoolVar(&options.ManualFailover, "manual-failover", false, "disable automatic failover")
+	flags.BoolVar(&options.NoEncryption, "no-encryption", false, noEncryptionUsage)
 	flags.BoolVar(&isDetached, "detach", false, "return when the cluster accepts writes, and leave it running")
 	return command
 }

@@ -17,6 +17,8 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
+const noEncryptionUsage = "store the log, the index and the control state in plaintext"
+
 func newEncryptionCommand() *cobra.Command {
 	command := newGroupCommand("encryption", "Encrypt the disks, and rotate their master keys")
 	loadConfig := addConfigFlag(command)

@@ -43,6 +43,9 @@ Each cluster needs three failure domains; by default each host is its own.`,
 			for _, node := range file.Nodes {
 				fmt.Fprintf(command.OutOrStdout(), "%-9s %s in %s\n", node.Name, node.PeerAddress, node.FailureDomain)
 			}
+			if !options.NoEncryption {
+				command.Printf("Back up master-*.key in %s: without them the disks cannot be read.\n", file.GetCertificateDirectory())
+			}
 			command.Printf("Wrote the deployment to %s.\ndocs/deployment.md lists the files that each host needs. Once the nodes run, start it with:\n  epochstore bootstrap --config %s\n", directory, file.Path)
 			return nil
 		},
@@ -56,6 +59,7 @@ Each cluster needs three failure domains; by default each host is its own.`,
 	flags.StringVar(&options.Region, "region", "", "S3 region (default us-east-1)")
 	flags.StringVar(&options.Domain, "domain", "", "DNS name of the load balancer, for virtual-host addressing and HTTPS")
 	flags.BoolVar(&options.HTTPS, "https", true, "serve S3 over HTTPS, with a certificate from the deployment's authority")
+	flags.BoolVar(&options.NoEncryption, "no-encryption", false, noEncryptionUsage)
 	flags.StringVar(&options.LoadBalancerAddress, "load-balancer-address", "", "`address` on which HAProxy listens (default :443, or :80 with --https=false)")
 	flags.StringVar(&options.AccessLogDirectory, "access-log-dir", "", "`directory` on the nodes for a log of every S3 request (default none)")
 	return command

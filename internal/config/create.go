@@ -37,8 +37,8 @@ type CreateOptions struct {
 	Region          string
 	Domain          string
 	HTTPS           bool // Serve S3 with a certificate from the deployment's authority.
-	// IsEncrypted gives each site a file with a master key.
-	IsEncrypted bool
+	// NoEncryption creates no master keys. It is for disks that the operating system encrypts (journal/encryption-at-rest.md).
+	NoEncryption bool
 	// ManualFailover sets automatic_failover to false.
 	ManualFailover bool
 
@@ -73,7 +73,7 @@ func Create(options CreateOptions) (*File, error) {
 	file.S3.AccessLogDirectory = options.AccessLogDirectory
 	file.Nodes = options.Nodes
 	file.AutomaticFailover = !options.ManualFailover
-	if file.IsCreatedEncrypted = options.IsEncrypted; file.IsCreatedEncrypted {
+	if file.IsCreatedEncrypted = !options.NoEncryption; file.IsCreatedEncrypted {
 		file.setDefaultMasterKeys()
 	}
 	if options.HTTPS {

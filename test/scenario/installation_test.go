@@ -73,7 +73,7 @@ func (n *installation) copyFiles(id topology.NodeID) {
 	n.runLine(fmt.Sprintf(`cd "$D"; mkdir -p %[1]s/certificates
 		cp operator/%[2]s %[1]s/unit
 		cp operator/%[3]s %[1]s/epochstore.toml
-		cd operator/certificates; cp ca.crt %[1]s.* %[4]s ../../%[1]s/certificates`, id, unit, configuration, keys))
+		cd operator/certificates; cp ca.crt %[1]s.* %[4]s master-%[5]s.key ../../%[1]s/certificates`, id, unit, configuration, keys, id.GetSite()))
 }
 
 // formatStartLine returns a line that runs the ExecStart command of the node's unit.

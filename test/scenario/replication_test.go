@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"bytes"
+	"crypto/subtle"
 	"errors"
 	"fmt"
 	"os"
@@ -11,6 +12,9 @@ import (
 
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/pack/disk"
+	"github.com/epochstore/epochstore/internal/storage/atomicfile"
+	"github.com/epochstore/epochstore/internal/testutil/require"
+	"github.com/epochstore/epochstore/internal/tools/faultinject"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -32,14 +36,14 @@ func (f *fixture) replaceOnDisk(id topology.NodeID, text, replacement string) {
 	f.t.Helper()
 	paths, err := filepath.Glob(filepath.Join(f.GetSegmentDirectory(id), "*"))
 	f.RequireNoError(err)
+	files := require.Value(f.OpenDataFiles(id))
 	for _, path := range paths {
-		content, err := os.ReadFile(path)
+		content, err := atomicfile.Read(files, path)
 		f.RequireNoError(err)
 		if offset := bytes.Index(content, []byte(text)); offset >= 0 {
-			file, err := os.OpenFile(path, os.O_WRONLY, 0)
-			f.RequireNoError(err)
-			_, err = file.WriteAt([]byte(replacement), int64(offset))
-			f.RequireNoError(errors.Join(err, file.Close()))
+			mask := make([]byte, len(replacement))
+			subtle.XORBytes(mask, []byte(replacement), content[offset:])
+			f.RequireNoError(faultinject.FlipBits(files, path, offset, mask...))
 			return
 		}
 	}

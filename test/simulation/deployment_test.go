@@ -25,6 +25,7 @@ import (
 	"github.com/epochstore/epochstore/internal/network/pki"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/operator"
+	"github.com/epochstore/epochstore/internal/storage/masterkey"
 	"github.com/epochstore/epochstore/internal/testutil/memnet"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/tools/chaos"
@@ -54,6 +55,7 @@ type deployment struct {
 	operator *operator.Operator
 
 	operatorTransport *transport.Transport
+	masterKeys        map[topology.Site]masterkey.File // Empty without encryption. No fault reaches their file system.
 
 	// artifactDirectory is kept if go test has the -artifacts flag.
 	artifactDirectory string
@@ -71,6 +73,7 @@ type layout struct {
 	diskCount                          int // Zero keeps the packs in the data directory.
 	spareCount                         int // Of each cluster.
 	hasAutomaticFailover               bool
+	isUnencrypted                      bool
 	repairDelay                        time.Duration
 	linkDelay                          time.Duration // One way, between sites.
 	diskSeed                           uint64        // Fixes the disks' latencies, and what they keep in a crash.
@@ -89,17 +92,18 @@ func drawLayout(random *rand.Rand) layout {
 
 func newConfig(shape layout) *config.File {
 	file := &config.File{
-		Path:              "/epochstore.toml",
-		DeploymentID:      "simulation",
-		CreatedAt:         time.Now(),
-		ShardCount:        shape.shardCount,
-		DataDirectory:     "/data",
-		PackDirectories:   listMountPoints(shape.diskCount),
-		AutomaticFailover: shape.hasAutomaticFailover,
-		PackAgeSeconds:    1,
-		SegmentSize:       shape.segmentSize,
-		Console:           config.Console{Password: "simulation"},
-		Root:              config.Credentials{AccessKey: "SIMULATION", SecretKey: "simulation-secret-key"},
+		Path:               "/epochstore.toml",
+		DeploymentID:       "simulation",
+		CreatedAt:          time.Now(),
+		IsCreatedEncrypted: !shape.isUnencrypted,
+		ShardCount:         shape.shardCount,
+		DataDirectory:      "/data",
+		PackDirectories:    listMountPoints(shape.diskCount),
+		AutomaticFailover:  shape.hasAutomaticFailover,
+		PackAgeSeconds:     1,
+		SegmentSize:        shape.segmentSize,
+		Console:            config.Console{Password: "simulation"},
+		Root:               config.Credentials{AccessKey: "SIMULATION", SecretKey: "simulation-secret-key"},
 	}
 	addNode := func(site topology.Site, index int) {
 		id := topology.NewNodeID(site, index)
@@ -141,6 +145,9 @@ func startDeployment(t *testing.T, shape layout) *deployment {
 		}
 	}
 	d.setLinkDelay(shape.linkDelay)
+	if !shape.isUnencrypted {
+		d.createMasterKeys()
+	}
 
 	operatorTransport, err := transport.New(transport.Options{
 		Self:   transport.Operator,

@@ -82,7 +82,7 @@ func (f *erasureFixture) traceObject(o tracedObject, includesName bool) {
 
 // traceKeys reads a copy of the index of m. It traces the keys of all chunks, of the bodies of objects, and of the manifests that name those.
 func (f *erasureFixture) traceKeys(m *machine, objects []tracedObject) {
-	disk, onFatal := m.disk.CrashClone(vfs.CrashCloneCfg{}), func(err error) { f.t.Error(err) }
+	disk, onFatal := m.openDataFiles(m.disk.CrashClone(vfs.CrashCloneCfg{})), func(err error) { f.t.Error(err) }
 	log, err := segmentlog.Open(segmentlog.Options{FS: disk, Directory: m.getPath(node.LogDirectory), OnFatal: onFatal})
 	require.NoError(f.t, err)
 	defer log.Close()
@@ -144,7 +144,7 @@ func (f *erasureFixture) requireTraces(areExpected bool) {
 	f.t.Helper()
 	paths := map[string][]string{}
 	for _, m := range f.machines {
-		files, err := disksearch.ReadFiles(m.disk, "/")
+		files, err := disksearch.ReadFiles(m.openDataFiles(m.disk), "/")
 		require.NoError(f.t, err)
 		for description, data := range f.traces {
 			paths[description] = append(paths[description], files.FindPaths(data)...)

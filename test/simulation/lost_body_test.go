@@ -14,7 +14,9 @@ import (
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/node"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/storage/atomicfile"
 	"github.com/epochstore/epochstore/internal/testutil/require"
+	"github.com/epochstore/epochstore/internal/tools/faultinject"
 	"github.com/epochstore/epochstore/internal/tools/s3client"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -40,10 +42,12 @@ func (f bucketFixture) putLostBodies(count int) {
 	time.Sleep(time.Second)
 	f.config.PackAgeSeconds = 1
 	restartNodes(func(m *machine) {
+		files := m.openDataFiles(m.disk)
 		for _, path := range m.listFiles(node.LogDirectory, ".log") {
-			data := require.Value(m.disk.UnsafeGetFileDataBuffer(path))
+			data := require.Value(atomicfile.Read(files, path))
 			for offset := bytes.Index(data, body); offset >= 0; offset = bytes.Index(data, body) {
 				data[offset] ^= 0xff
+				require.NoError(f.t, faultinject.FlipBits(files, path, offset, 0xff))
 			}
 		}
 	})

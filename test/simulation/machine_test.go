@@ -36,6 +36,9 @@ type machine struct {
 	process         *process // Nil while stopped.
 	hasRestoredFlag bool     // Starts have Options.IsDiskRestored.
 
+	// onFileOperation, if set, precedes each file operation of the processes that start later, including those of the start.
+	onFileOperation func(*process, errorfs.Op)
+
 	diskFaults  faultinject.DiskFaults
 	diskLatency atomic.Int64 // The longest delay of a file operation, in nanoseconds.
 	clockOffset atomic.Int64
@@ -91,7 +94,14 @@ func (m *machine) start() {
 	d.logEvent("start %s", m.id)
 	m.createMountPoints()
 	p := &process{machine: m, disk: m.disk, host: d.network.GetHost(m.id), failed: make(chan struct{}), crashed: make(chan struct{})}
+	if onFileOperation := m.onFileOperation; onFileOperation != nil {
+		p.trap.Store(new(func(operation errorfs.Op) error {
+			onFileOperation(p, operation)
+			return nil
+		}))
+	}
 	started, err := node.Start(node.Options{
+		MasterKey:      m.getMasterKey(),
 		Config:         d.config,
 		ID:             m.id,
 		OnFatal:        p.handleFatalError,

@@ -356,7 +356,7 @@ func (p *procedureRun) compactDeletedObject() {
 // findPaths returns the durable files of all machines that contain text.
 func (p *procedureRun) findPaths(text string) (paths []string) {
 	for _, m := range p.machines {
-		paths = append(paths, require.Value(disksearch.ReadFiles(m.disk.CrashClone(vfs.CrashCloneCfg{}), "/")).FindPaths([]byte(text))...)
+		paths = append(paths, require.Value(disksearch.ReadFiles(m.openDataFiles(m.disk.CrashClone(vfs.CrashCloneCfg{})), "/")).FindPaths([]byte(text))...)
 	}
 	return paths
 }

@@ -18,7 +18,7 @@ import (
 
 // loadControlState reads the Configuration that m has stored in directory, which is relative to its data directory.
 func (m *machine) loadControlState(directory string) *control.Configuration {
-	return require.Value(control.NewConfigurationStore(m.disk, m.getPath(directory)).LoadConfiguration())
+	return require.Value(control.NewConfigurationStore(m.openDataFiles(m.disk), m.getPath(directory)).LoadConfiguration())
 }
 
 func TestReturningNodeKeepsAndReportsTheControlStateThatSnapshotsLost(t *testing.T) {

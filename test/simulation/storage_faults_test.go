@@ -108,7 +108,7 @@ func (i *injector) corruptCluster() {
 		}
 		for index, m := range machines {
 			m.stop(0)
-			locations, corruptError := chaos.CorruptEntries(m.disk, m.getPath(node.LogDirectory), index, len(machines), i.random)
+			locations, corruptError := chaos.CorruptEntries(m.openDataFiles(m.disk), m.getPath(node.LogDirectory), index, len(machines), i.random)
 			i.logEvent("corrupt %v on %s", locations, m.id)
 			err = errors.Join(err, corruptError)
 			m.start()

@@ -4,21 +4,23 @@ import (
 	"bytes"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/minio/minio-go/v7"
 
+	"github.com/epochstore/epochstore/internal/storage/atomicfile"
+	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-// visitDataFiles calls visit with each file of both clusters that still exists when it is read.
+// visitDataFiles calls visit with the content of each file of both clusters that still exists when it is read.
 func (f *fixture) visitDataFiles(visit func(path string, content []byte)) {
 	for _, node := range f.ListNodes(topology.ClusterA, topology.ClusterB) {
+		files := require.Value(f.OpenDataFiles(node))
 		f.RequireNoError(filepath.WalkDir(f.GetConfig().GetDataDirectory(node), func(path string, _ fs.DirEntry, _ error) error {
-			if content, err := os.ReadFile(path); err == nil {
+			if content, err := atomicfile.Read(files, path); err == nil {
 				visit(path, content)
 			}
 			return nil

@@ -1,22 +1,24 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/epochstore/epochstore/internal/storage/encryptedfs"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
 func TestNodeWithCorruptIndexRecoversFromPeers(t *testing.T) {
 	checkIndexRecovery(t, damageEachTable(func(path string) error {
 		content, err := os.ReadFile(path)
-		if err != nil || len(content) == 0 {
+		if err != nil || len(content) <= encryptedfs.ContentOffset {
 			return err
 		}
-		content[0] ^= 0xff // In the table's first data block.
+		content[encryptedfs.ContentOffset] ^= 0xff // In the table's first data block.
 		return os.WriteFile(path, content, 0o600)
 	}))
 }
@@ -27,7 +29,15 @@ func TestNodeWithMissingIndexFilesRecoversFromPeers(t *testing.T) {
 }
 
 func TestNodeWithTruncatedIndexFilesRecoversFromPeers(t *testing.T) {
-	checkIndexRecovery(t, damageEachTable(func(path string) error { return os.Truncate(path, 100) }))
+	checkIndexRecovery(t, damageEachTable(func(path string) error { return os.Truncate(path, encryptedfs.ContentOffset+100) }))
+}
+
+func TestNodeWithoutTheEncryptionHeadersOfItsIndexRecoversFromPeers(t *testing.T) {
+	checkIndexRecovery(t, damageEachTable(func(path string) error {
+		content, err := os.ReadFile(path)
+		clear(content[:min(len(content), encryptedfs.ContentOffset)])
+		return errors.Join(err, os.WriteFile(path, content, 0o600))
+	}))
 }
 
 // indexDamage receives the paths of the sstables of a stopped node.

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/epochstore/epochstore/internal/storage/encryptedfs"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -66,7 +67,7 @@ func TestUnshippedObjectsSurviveAnUnreadablePageOnEveryNode(t *testing.T) {
 	for index, node := range f.nodes {
 		f.visitSegments(node, func(path string, content []byte) {
 			if offset := bytes.Index(content, makeBody(unshippedCount-1-30*index, unshippedBodySize)); offset >= 0 {
-				f.GetFileSystem(node).Faults.FailReads(path, int64(offset+unshippedBodySize))
+				f.GetFileSystem(node).Faults.FailReads(path, int64(encryptedfs.ContentOffset+offset+unshippedBodySize))
 			}
 		})
 	}
@@ -78,7 +79,7 @@ func TestUnshippedObjectsSurviveAnUnreadablePageOnEveryNode(t *testing.T) {
 
 func TestNodeWithUnreadableIndexPageRecoversFromPeers(t *testing.T) {
 	checkIndexRecovery(t, func(f *fixture, node topology.NodeID, paths []string) {
-		f.GetFileSystem(node).Faults.FailReads(paths[0], 0)
+		f.GetFileSystem(node).Faults.FailReads(paths[0], encryptedfs.ContentOffset)
 	})
 }
 

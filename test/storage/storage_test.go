@@ -17,8 +17,11 @@ import (
 
 	"github.com/minio/minio-go/v7"
 
+	"github.com/epochstore/epochstore/internal/storage/atomicfile"
+	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/testutil/testcluster"
 	"github.com/epochstore/epochstore/internal/tools/devcluster"
+	"github.com/epochstore/epochstore/internal/tools/faultinject"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -78,8 +81,9 @@ func (f *fixture) requireContent(reader io.Reader, expected []byte) {
 func (f *fixture) visitSegments(node topology.NodeID, visit func(path string, content []byte)) {
 	paths, err := filepath.Glob(filepath.Join(f.GetSegmentDirectory(node), "*.log"))
 	f.RequireNoError(err)
+	files := require.Value(f.OpenDataFiles(node))
 	for _, path := range paths {
-		if content, err := os.ReadFile(path); !errors.Is(err, fs.ErrNotExist) {
+		if content, err := atomicfile.Read(files, path); !errors.Is(err, fs.ErrNotExist) {
 			f.RequireNoError(err)
 			visit(path, content)
 		}
@@ -102,10 +106,7 @@ func (f *fixture) findSegments(data []byte) (paths []string) {
 func (f *fixture) corruptBody(node topology.NodeID, body []byte) {
 	f.visitSegments(node, func(path string, content []byte) {
 		if offset := bytes.Index(content, body); offset >= 0 {
-			file, err := os.OpenFile(path, os.O_WRONLY, 0)
-			f.RequireNoError(err)
-			_, err = file.WriteAt([]byte{^body[0]}, int64(offset))
-			f.RequireNoError(errors.Join(err, file.Close()))
+			f.RequireNoError(faultinject.FlipBits(require.Value(f.OpenDataFiles(node)), path, offset, 0xff))
 		}
 	})
 }

@@ -64,7 +64,11 @@ func (c *releasedCluster) runKeyUnitScenario(m *manifest) {
 
 func TestDataOfThirdReleaseOpensInPlace(t *testing.T) {
 	directory, m := extractFixture(t, "1.2.0")
-	cluster := testcluster.Start(t, devcluster.Options{Directory: directory})
+	checkKeyUnitScenario(t, testcluster.Start(t, devcluster.Options{Directory: directory}), directory, m)
+}
+
+// checkKeyUnitScenario finishes the drain that runKeyUnitScenario has left.
+func checkKeyUnitScenario(t *testing.T, cluster *testcluster.Cluster, directory string, m manifest) {
 	a, b := newRootClient(t, cluster.GetConfig(), clusterA), newRootClient(t, cluster.GetConfig(), clusterB)
 	if received := b.withKey(accessKey{}).sendRequest(http.MethodGet, "plain/pending", ""); received.status == http.StatusOK {
 		t.Errorf("an anonymous read of plain/pending returned %d bytes, expected the denial of release 1.2.0 to hold", len(received.body))

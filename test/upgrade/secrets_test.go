@@ -57,7 +57,7 @@ func waitUntilSecretsAreEncrypted(t *testing.T, cluster *testcluster.Cluster, di
 func TestNoDataDirectoryHoldsASecretKey(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
-	cluster := testcluster.Start(t, devcluster.Options{Directory: directory})
+	cluster := testcluster.Start(t, devcluster.Options{Directory: directory, NoEncryption: true}) // The search must read the files.
 	file, ann := cluster.GetConfig(), accessKey{}
 	require.NoError(t, json.Unmarshal([]byte(cluster.RunCommand("user", "create", "ann", "--json")), &ann))
 	newRootClient(t, file, clusterB).withKey(ann).requireSuccess(http.MethodGet, "", "")

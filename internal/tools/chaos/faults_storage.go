@@ -11,6 +11,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
+	"github.com/epochstore/epochstore/internal/tools/faultinject"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -49,7 +50,11 @@ func (i *injection) corruptCluster() {
 	}
 	i.kill(nodes...)
 	for index, node := range nodes {
-		locations, err := CorruptEntries(vfs.Default, i.cluster.GetSegmentDirectory(node), index, len(nodes), i.random)
+		files, err := i.cluster.OpenDataFiles(node)
+		if i.recordError(err); err != nil {
+			continue
+		}
+		locations, err := CorruptEntries(files, i.cluster.GetSegmentDirectory(node), index, len(nodes), i.random)
 		i.logEvent("corrupt %v on %s", locations, node)
 		i.recordError(err)
 	}
@@ -76,21 +81,9 @@ func CorruptEntries(fileSystem vfs.FS, directory string, nodeIndex, nodeCount in
 		location := candidates[index]
 		// Half of the offsets fall among the fields that precede any body.
 		offset := location.Offset + random.Uint32N([]uint32{sharedSuffixLength, location.Length}[random.IntN(2)])
-		damaged, err = append(damaged, location), errors.Join(err, invertByte(fileSystem, log.GetSegmentPath(location.Segment), int64(offset)))
+		damaged, err = append(damaged, location), errors.Join(err, faultinject.FlipBits(fileSystem, log.GetSegmentPath(location.Segment), int(offset), 0xff))
 	}
 	return damaged, err
-}
-
-func invertByte(fileSystem vfs.FS, path string, offset int64) error {
-	file, err := fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	var value [1]byte
-	if _, err = file.ReadAt(value[:], offset); err == nil {
-		_, err = file.WriteAt([]byte{^value[0]}, offset)
-	}
-	return errors.Join(err, file.Sync(), file.Close())
 }
 
 // sharedSuffixLength is a number of bytes with which a record of twice that length ends on every replica.

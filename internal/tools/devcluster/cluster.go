@@ -43,6 +43,8 @@ type Options struct {
 	SegmentSize int
 	// ManualFailover sets automatic_failover to false.
 	ManualFailover bool
+	// NoEncryption is that of config.CreateOptions.
+	NoEncryption bool
 	// Binary is the epochstore executable that the nodes run. The default is the current executable.
 	Binary string
 	// Environment holds additional KEY=VALUE entries for the nodes.

@@ -1,13 +1,16 @@
 package devcluster
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/epochstore/epochstore/internal/node"
+	"github.com/epochstore/epochstore/internal/storage/atomicfile"
+	"github.com/epochstore/epochstore/internal/tools/faultinject"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -52,6 +55,11 @@ func (c *Cluster) GetSegmentDirectory(id topology.NodeID) string {
 	return filepath.Join(c.GetConfig().GetDataDirectory(id), node.LogDirectory)
 }
 
+// OpenDataFiles returns a file system that decrypts the present files of node id.
+func (c *Cluster) OpenDataFiles(id topology.NodeID) (vfs.FS, error) {
+	return node.OpenDataFiles(node.Options{Config: c.GetConfig(), ID: id})
+}
+
 // CorruptDisk inverts one byte, chosen by seed, in the log of node id.
 func (c *Cluster) CorruptDisk(id topology.NodeID, seed uint64) error {
 	c.KillNode(id)
@@ -59,10 +67,14 @@ func (c *Cluster) CorruptDisk(id topology.NodeID, seed uint64) error {
 	if err != nil {
 		return err
 	}
+	files, err := c.OpenDataFiles(id)
+	if err != nil {
+		return err
+	}
 	random := rand.New(rand.NewPCG(seed, 0))
 	for _, index := range random.Perm(len(entries)) {
 		path := filepath.Join(c.GetSegmentDirectory(id), entries[index].Name())
-		if isCorrupted, err := corruptFile(path, random); isCorrupted || err != nil {
+		if isCorrupted, err := corruptFile(files, path, random); isCorrupted || err != nil {
 			return err
 		}
 	}
@@ -70,19 +82,13 @@ func (c *Cluster) CorruptDisk(id topology.NodeID, seed uint64) error {
 }
 
 // corruptFile inverts a random byte before the zeros that fill the unused end of a segment.
-func corruptFile(path string, random *rand.Rand) (isCorrupted bool, err error) {
-	content, err := os.ReadFile(path)
+func corruptFile(files vfs.FS, path string, random *rand.Rand) (isCorrupted bool, err error) {
+	content, err := atomicfile.Read(files, path)
 	for len(content) > 0 && content[len(content)-1] == 0 {
 		content = content[:len(content)-1]
 	}
 	if err != nil || len(content) == 0 {
 		return false, err
 	}
-	file, err := os.OpenFile(path, os.O_WRONLY, 0)
-	if err != nil {
-		return false, err
-	}
-	offset := random.IntN(len(content))
-	_, err = file.WriteAt([]byte{^content[offset]}, int64(offset))
-	return true, errors.Join(err, file.Close())
+	return true, faultinject.FlipBits(files, path, random.IntN(len(content)), 0xff)
 }

@@ -2,6 +2,8 @@ package segmentlog
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -88,5 +90,29 @@ func TestLossOfOneEncryptionHeaderCostsNoRecord(t *testing.T) {
 				t.Errorf("page at %d is %s: replayed %d entries with error %v, expected %d", offset, name, len(entries), err, len(appended))
 			}
 		}
+	}
+}
+
+type discardingVisitor struct{}
+
+func (discardingVisitor) VisitEntry(Entry) error { return nil }
+func (discardingVisitor) VisitGap(cause error)   { panic(cause) }
+
+// BenchmarkRestart opens and replays two segments from the page cache. Its first results are those of encrypted segments.
+func BenchmarkRestart(b *testing.B) {
+	for _, payloadSize := range []int{400, 4400, 100_000} {
+		b.Run(fmt.Sprint(payloadSize), func(b *testing.B) {
+			options := Options{FS: applyTestFormat(vfs.Default), Directory: b.TempDir(), OnFatal: func(err error) { b.Error(err) }}
+			log, payload := openLog(b, options), make([]byte, payloadSize)
+			for range min(131_072, 120<<20/payloadSize) {
+				log.Append(1, payload)
+			}
+			require.NoError(b, log.WaitDurable())
+			require.NoError(b, log.Close())
+			for b.Loop() {
+				log := require.Value(Open(options))
+				require.NoError(b, errors.Join(log.Replay(1, discardingVisitor{}), log.Close(), options.FS.Remove(log.GetSegmentPath(log.firstNewSegment))))
+			}
+		})
 	}
 }

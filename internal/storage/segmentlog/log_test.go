@@ -320,30 +320,30 @@ func FuzzRecovery(f *testing.F) {
 }
 
 // TestFailedReadIsNeitherTornTailNorCorruption fails each read of a recovery in turn. The
-// entries straddle the scanner's window, and some exceed it.
+// entries straddle the scanner's chunks, and some exceed one.
 func TestFailedReadIsNeitherTornTailNorCorruption(t *testing.T) {
 	disk, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 0))
 	options := makeOptions(t, disk)
-	options.SegmentSize = 16 * scanWindowSize
+	options.SegmentSize = 16 * chunkSize
 	log := openLog(t, options)
 	var expected []entry
 	for range 8 {
-		expected = append(expected, appendRandomEntry(log, random, 2*scanWindowSize))
+		expected = append(expected, appendRandomEntry(log, random, 2*chunkSize))
 	}
 	require.NoError(t, log.WaitDurable())
 
-	for failedRead, hasFailed := 1, true; hasFailed; failedRead++ {
-		readCount := 0
+	for failedRead, hasFailed := int32(1), true; hasFailed; failedRead++ {
+		var readCount atomic.Int32
 		entries, err := openAndReplay(t, errorfs.Wrap(disk.CrashClone(vfs.CrashCloneCfg{}), errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if operation.Kind == errorfs.OpFileReadAt {
-				if readCount++; readCount == failedRead {
+				if readCount.Add(1) == failedRead {
 					return errorfs.ErrInjected
 				}
 			}
 			return nil
 		})))
-		if hasFailed = readCount >= failedRead; hasFailed != errors.Is(err, errorfs.ErrInjected) || errors.Is(err, ErrCorrupt) {
-			t.Fatalf("read %d of %d fails: error = %v", failedRead, readCount, err)
+		if hasFailed = readCount.Load() >= failedRead; hasFailed != errors.Is(err, errorfs.ErrInjected) || errors.Is(err, ErrCorrupt) {
+			t.Fatalf("read %d of %d fails: error = %v", failedRead, readCount.Load(), err)
 		}
 		if !hasFailed && !slices.EqualFunc(entries, expected, isSameEntry) {
 			t.Fatalf("replayed %d entries and error %v, expected %d entries", len(entries), err, len(expected))

@@ -79,7 +79,7 @@ func rewriteRange(scanner *segmentScanner, start, end int) error {
 		if scanner.readError != nil {
 			return scanner.readError
 		}
-		if scanner.unreadablePages[offset/pageSize] {
+		if scanner.isUnreadable(offset) {
 			continue
 		}
 		if _, err := scanner.file.WriteAt(data, int64(offset)); err != nil {

@@ -109,3 +109,25 @@ func TestRestartsReleasePreallocatedSpace(t *testing.T) {
 		t.Errorf("the log occupies %v bytes after each start", usedBytes)
 	}
 }
+
+func TestUnreadablePageInAnyChunkCostsOnlyItsRecords(t *testing.T) {
+	original, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 0))
+	options := makeOptions(t, original)
+	options.SegmentSize = 4 * maxCachedChunkCount * chunkSize
+	log := openLog(t, options)
+	var appended []entry
+	for index := range 40 {
+		appended = append(appended, appendRandomEntry(log, random, []int{3 * chunkSize, 1000, 1000}[index%3]))
+	}
+	require.NoError(t, log.WaitDurable())
+	original = original.CrashClone(vfs.CrashCloneCfg{})
+	size := len(getSegmentBytes(t, original, 1))
+	for _, offset := range []int{chunkSize - pageSize, chunkSize, (maxCachedChunkCount + 1) * chunkSize, (size - 1) / pageSize * pageSize} {
+		disk := &faultinject.Disk{FS: original.CrashClone(vfs.CrashCloneCfg{}), Faults: new(faultinject.DiskFaults)}
+		disk.Faults.FailReads(log.GetSegmentPath(1), int64(getContentOffset()+offset))
+		expected := removeEntriesIn(appended, 1, offset, offset+pageSize)
+		if entries, err := openAndReplay(t, disk); !errors.Is(err, ErrCorrupt) || !slices.EqualFunc(entries, expected, isSameEntry) {
+			t.Errorf("offset %d of %d: replayed %d entries with error %v, expected %d and ErrCorrupt", offset, size, len(entries), err, len(expected))
+		}
+	}
+}

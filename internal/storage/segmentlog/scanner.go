@@ -6,39 +6,19 @@ import (
 	"fmt"
 	"hash/crc32"
 	"iter"
-	"slices"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/epochstore/epochstore/internal/storage/encryptedfs"
 )
 
-const (
-	// scanWindowSize keeps a scan within the CPU's cache, and spares a start the page faults of a larger buffer.
-	scanWindowSize = 256 << 10
-	// pageSize is the unit in which a file becomes unreadable.
-	pageSize = 4 << 10
-	// sectorSize is the smallest unit that a power loss can leave unwritten.
-	sectorSize = 512
-	// minDecryptionSize spreads the cost of starting a keystream. A scan of headers decrypts no more of each record.
-	minDecryptionSize = 1 << 10
-)
+// sectorSize is the smallest unit that a power loss can leave unwritten.
+const sectorSize = 512
 
-// segmentScanner reads the records of a segment file through a moving window.
-// A page that fails with EIO reads as zeros, which no checksum accepts.
+// segmentScanner finds the records of a segment file.
 type segmentScanner struct {
+	chunkReader
 	id, salt uint32
-	size     int
-	file     encryptedfs.StoredFile
-
-	window          []byte // As the disk has it.
-	windowOffset    int
-	plaintext       []byte // A decrypted part of the window.
-	plaintextOffset int
-	unreadablePages map[int]bool // By page number. A failing read can take seconds, so none is repeated.
-	// readError is a failure other than EIO. It makes the file appear to end, and voids the result of the scan.
-	readError error
 }
 
 // scanSegment calls scan with a scanner of segment. It returns ErrCorrupt if the segment's salt is lost. A failed
@@ -53,12 +33,12 @@ func (s *segmentSet) scanSegment(segment Segment, scan func(*segmentScanner) err
 
 // scanFile is scanSegment for the open file of segment.
 func scanFile(file vfs.File, segment Segment, scan func(*segmentScanner) error) error {
-	scanner := &segmentScanner{id: segment.ID, size: int(segment.Size), file: encryptedfs.GetStoredFile(file), unreadablePages: map[int]bool{}}
+	scanner := &segmentScanner{id: segment.ID, chunkReader: chunkReader{size: int(segment.Size), file: encryptedfs.GetStoredFile(file), unreadablePages: map[int]pageSet{}}}
 	err := scanner.loadSalt()
 	if err == nil {
 		err = scan(scanner)
 	}
-	if scanner.readError != nil {
+	if scanner.releaseChunks(0); scanner.readError != nil {
 		err = fmt.Errorf("read segment %d: %w", segment.ID, scanner.readError)
 	}
 	return err
@@ -112,77 +92,6 @@ func (s *segmentScanner) searchForSalt() (found bool) {
 	}
 	s.salt = salt
 	return found
-}
-
-// read returns length bytes at offset, which are valid until the next call, or nil if the file ends before.
-func (s *segmentScanner) read(offset, length int) []byte {
-	stored := s.readStored(offset, length)
-	if stored == nil || s.file.Cipher == nil {
-		return stored
-	}
-	if offset < s.plaintextOffset || offset+length > s.plaintextOffset+len(s.plaintext) {
-		ciphertext := s.window[offset-s.windowOffset:]
-		size := min(max(length, minDecryptionSize), len(ciphertext))
-		s.plaintext, s.plaintextOffset = slices.Grow(s.plaintext[:0], size)[:size], offset
-		s.file.Cipher.XORKeyStreamAt(s.plaintext, ciphertext[:size], int64(offset))
-		for partOffset, partLength := range splitAtPages(offset, offset+size) {
-			if s.unreadablePages[partOffset/pageSize] {
-				clear(s.plaintext[partOffset-offset:][:partLength])
-			}
-		}
-	}
-	return s.plaintext[offset-s.plaintextOffset:][:length:length]
-}
-
-// readStored is read without decryption.
-func (s *segmentScanner) readStored(offset, length int) []byte {
-	if offset+length > s.size || s.readError != nil {
-		return nil
-	}
-	if offset < s.windowOffset || offset+length > s.windowOffset+len(s.window) {
-		size := min(max(length, scanWindowSize), s.size-offset)
-		s.window, s.windowOffset = slices.Grow(s.window[:0], size)[:size], offset
-		if s.readError = s.fillWindow(); s.readError != nil {
-			return nil
-		}
-	}
-	return s.window[offset-s.windowOffset:][:length:length]
-}
-
-func (s *segmentScanner) fillWindow() error {
-	if len(s.unreadablePages) == 0 {
-		if _, err := s.file.ReadAt(s.window, int64(s.windowOffset)); !errors.Is(err, syscall.EIO) {
-			return err
-		}
-	}
-	for offset, length := range splitAtPages(s.windowOffset, s.windowOffset+len(s.window)) {
-		part := s.window[offset-s.windowOffset:][:length]
-		if !s.unreadablePages[offset/pageSize] {
-			_, err := s.file.ReadAt(part, int64(offset))
-			if err == nil {
-				continue
-			}
-			if !errors.Is(err, syscall.EIO) {
-				return err
-			}
-			s.unreadablePages[offset/pageSize] = true
-		}
-		clear(part)
-	}
-	return nil
-}
-
-// splitAtPages yields the offset and length of each part of [start, end) that lies in one page.
-func splitAtPages(start, end int) iter.Seq2[int, int] {
-	return func(yield func(offset, length int) bool) {
-		for offset := start; offset < end; {
-			length := min(end-offset, pageSize-offset%pageSize)
-			if !yield(offset, length) {
-				return
-			}
-			offset += length
-		}
-	}
 }
 
 // parseHeader returns the record header at offset, if there is a valid one. The end record of completeSegment is never encrypted.
@@ -254,14 +163,4 @@ func (s *segmentScanner) hasUnwrittenSector(start, end int) bool {
 		}
 	}
 	return false
-}
-
-// isReadableFrom reports whether no read has failed in the page of offset or a later one.
-func (s *segmentScanner) isReadableFrom(offset int) bool {
-	for page := range s.unreadablePages {
-		if page >= offset/pageSize {
-			return false
-		}
-	}
-	return true
 }

@@ -29,6 +29,16 @@ A token that is encrypted with the secrets key would fail in a deployment withou
 instead an HMAC of the token under the parent key's secret. Revoking the parent ends it with no further state.
 A session policy cannot test existing tags, because the rules for tags that have yet to drain evaluate only the bucket's policy.
 
+## Rotating the secrets key
+
+| Option | Outcome |
+|---|---|
+| A list of decryption keys in the Configuration, with a command that retires one | A forced failover from before that command restores a list with a key that no file has, and the merge needs a rule for retirement against union |
+| A new `secrets_key_id` for each key | Two files must change together on every node, and a node that restarts between the copies refuses to start |
+| Each ciphertext names its key, and the ring keeps its first ID (kept) | The required keys follow from the catalog, so a merge cannot drop one. Retirement changes only the file |
+
+A node reads the file again when `reencrypt` asks it, and does not poll. It accepts a Configuration of a retired key, because otherwise a node on an old disk could never start and catch up.
+
 ## Quotas
 
 A share of the quota for each shard would be exact only for many small objects, and a shard would have to tell a drained write from a user's. The control

@@ -54,7 +54,11 @@ If the target exists, this replaces its address and token. The undelivered event
 			target.NATSSubject = cmp.Or(target.NATSSubject, "epochstore."+change.Name)
 		}
 		if *tokenPath != "" {
-			if err := loadTargetToken(&change, file, *tokenPath); err != nil {
+			configuration, err := client.Refresh(command.Context())
+			if err != nil {
+				return err
+			}
+			if err := loadTargetToken(&change, configuration, file, *tokenPath); err != nil {
 				return fmt.Errorf("--token-file: %w", err)
 			}
 		}
@@ -66,7 +70,7 @@ If the target exists, this replaces its address and token. The undelivered event
 	})
 }
 
-func loadTargetToken(change *control.SetNotificationTarget, file *config.File, path string) error {
+func loadTargetToken(change *control.SetNotificationTarget, configuration *control.Configuration, file *config.File, path string) error {
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return err
@@ -79,10 +83,13 @@ func loadTargetToken(change *control.SetNotificationTarget, file *config.File, p
 	if err != nil {
 		return err
 	}
-	if secretsKey == nil {
+	encryptionKey, err := configuration.SelectEncryptionKey(secretsKey)
+	if err != nil {
+		return err
+	} else if encryptionKey == nil {
 		return errors.New(`the deployment has no secrets key; run "epochstore encrypt-secrets" first`)
 	}
-	change.Target.SetToken(change.Name, words[0], secretsKey)
+	change.Target.SetToken(change.Name, words[0], encryptionKey)
 	return nil
 }
 

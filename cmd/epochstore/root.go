@@ -27,7 +27,7 @@ func newRootCommand() *cobra.Command {
 
 	// Operation.
 	root.AddCommand(newFailoverCommand(), newSwitchoverCommand(), newRebuildCommand(), newShardCommand(), newControlCommand())
-	root.AddCommand(newNodeCommand(), newDiskCommand(), newCompactCommand(), newUserCommand(), newBucketCommand(), newEncryptSecretsCommand(), newAllowStaleReadsCommand(), newSettingsCommand(), newPurgeCommand())
+	root.AddCommand(newNodeCommand(), newDiskCommand(), newCompactCommand(), newUserCommand(), newBucketCommand(), newEncryptSecretsCommand(), newSecretsKeyCommand(), newAllowStaleReadsCommand(), newSettingsCommand(), newPurgeCommand())
 	root.AddCommand(newStatusCommand(), newAuditCommand(), newUsageCommand(), newInspectCommand(), newVerifyCommand(), newDrainReportCommand(), newDrainCommand(), newRestoreCommand())
 
 	// Change feeds.

@@ -91,6 +91,8 @@ func (s *Submission) FormatArguments() string {
 		return command.UserName + " " + command.Key.ID
 	case *SetNotificationTarget:
 		return fmt.Sprintf("%s removed=%t", command.Name, command.Target == nil)
+	case *ReencryptSecrets:
+		return fmt.Sprintf("key=%s count=%d", command.EncryptionKeyID, len(command.Replacements))
 	case *EncryptSecrets, *MergeCatalog, *MergeConfiguration:
 		return ""
 	}

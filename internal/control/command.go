@@ -50,6 +50,9 @@ var commandTypes = map[string]reflect.Type{
 	"revoke_access_key": reflect.TypeFor[RevokeAccessKey](),
 	"encrypt_secrets":   reflect.TypeFor[EncryptSecrets](),
 
+	"activate_secrets_key": reflect.TypeFor[ActivateSecretsKey](),
+	"reencrypt_secrets":    reflect.TypeFor[ReencryptSecrets](),
+
 	"revoke_certificates":  reflect.TypeFor[RevokeCertificates](),
 	"record_audit_entries": reflect.TypeFor[RecordAuditEntries](),
 

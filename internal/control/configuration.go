@@ -112,8 +112,10 @@ type Configuration struct {
 	RevocationRevision uint64 `json:"revocation_revision,omitempty"`
 	// IsEncrypted means that no member has had plaintext on its disks since some revision, and that only nodes with a master key may run. It is never cleared.
 	IsEncrypted bool `json:"is_encrypted,omitempty"`
-	// SecretsKeyID names the key that encrypts secrets. It is empty while a deployment of release 1.0.0 has none.
+	// SecretsKeyID names the key ring that encrypts secrets. It is empty while a deployment of release 1.0.0 has none.
 	SecretsKeyID string `json:"secrets_key_id,omitempty"`
+	// EncryptionKeyID names the key of that ring that encrypts new secrets. It is zero until the first rotation.
+	EncryptionKeyID pki.KeyID `json:"encryption_key_id,omitempty"`
 
 	// CertificateRevocations only grows. AuditCounts holds the number of entries that each class has ever had.
 	CertificateRevocations []pki.Revocation      `json:"certificate_revocations,omitempty"`

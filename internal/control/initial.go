@@ -74,8 +74,11 @@ func NewInitialConfiguration(options InitialOptions) (*Configuration, error) {
 	if options.RootKey.ID == "" {
 		return c, nil
 	}
-	c.SecretsKeyID = options.SecretsKey.GetID()
-	return c.Apply(CreateUser{Name: RootUserName, Key: options.RootKey.EncryptSecret(options.SecretsKey), SecretsKeyID: c.SecretsKeyID}, options.CreatedAt)
+	encryptionKey := options.SecretsKey.SelectOldestKey()
+	if encryptionKey != nil {
+		c.SecretsKeyID, c.EncryptionKeyID = options.SecretsKey.GetID(), encryptionKey.ID
+	}
+	return c.Apply(CreateUser{Name: RootUserName, Key: options.RootKey.EncryptSecret(encryptionKey), SecretsKeyID: c.SecretsKeyID}, options.CreatedAt)
 }
 
 // addNodes adds members whose IDs and peer addresses are not in use.

@@ -58,6 +58,9 @@ func (m MergeConfiguration) apply(c *Configuration, now time.Time) error {
 	}
 	c.mergeWitness(replaced)
 	c.mergeNotificationTargets(replaced)
+	if c.takeRegister(replaced, encryptionKeyRegister) {
+		c.EncryptionKeyID = replaced.EncryptionKeyID
+	}
 	c.addRevocations(replaced.CertificateRevocations...)
 	c.recordForcedConflicts(replaced, now)
 	if m.IsCatalogMerged {

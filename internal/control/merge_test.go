@@ -31,7 +31,7 @@ var mergeClasses = map[reflect.Type]fieldClasses{
 	reflect.TypeFor[MachineState](): {combined: []string{"Configuration", "Watermarks"}, reset: []string{"seedAttemptID", "backlogs"}},
 	reflect.TypeFor[Configuration](): {
 		merged:   []string{"ClusterVersion", "HasServed", "IsEncrypted", "Nodes", "Leaving", "Retired", "Disks", "ChangeRevisions", "Settings", "NotificationTargets"},
-		combined: []string{"Catalog", "Clusters", "Epochs", "ForcedConflicts", "RevivedBuckets", "MergedRevisions", "MergedCatalogRevisions", "RevocationRevision", "CertificateRevocations", "AuditCounts"},
+		combined: []string{"Catalog", "Clusters", "Epochs", "ForcedConflicts", "RevivedBuckets", "MergedRevisions", "MergedCatalogRevisions", "RevocationRevision", "EncryptionKeyID", "CertificateRevocations", "AuditCounts"},
 		kept: []string{"FormatVersion", "Revision", "TermStarts", "TopologyRevision", "CatalogRevision", "Epoch", "Pending", "Forwarding", "SkipsEpochs",
 			"DrainedThrough", "BacklogSummaries", "ShardCount", "Forks", "RecoveredBuckets", "RecentDeletions", "SecretsKeyID", "HistoryID", "HistoryStartedAt", "ChangedAt"},
 		reset: []string{"Voters", "IsWitnessWeighted", "InitialVoters", "DepartingVoters", "SeedWatermarks", "SeedBacklogs", "AwaitedNodes", "TransferredNodes", "SupersededWitnesses"},
@@ -50,7 +50,7 @@ var mergeClasses = map[reflect.Type]fieldClasses{
 		reset:  []string{"Deleting", "DeletionRevision", "QuotaUsage"},
 	},
 	reflect.TypeFor[User]():      {kept: []string{"ID", "Name", "CreatedAt"}, merged: []string{"IsSuspended", "IsBucketCreationDenied", "Revisions"}},
-	reflect.TypeFor[AccessKey](): {kept: []string{"ID", "Secret", "Ciphertext", "User", "CreatedAt"}},
+	reflect.TypeFor[AccessKey](): {kept: []string{"ID", "Secret", "Ciphertext", "EncryptionKeyID", "User", "CreatedAt"}},
 }
 
 func TestEveryFieldOfTheControlStateHasAMergeClass(t *testing.T) {

@@ -2,7 +2,6 @@ package control
 
 import (
 	"cmp"
-	"errors"
 	"net/url"
 	"regexp"
 	"slices"
@@ -31,12 +30,13 @@ type NotificationTarget struct {
 	NATSURLs    string `json:"nats_urls,omitempty"` // Separated by commas.
 	NATSSubject string `json:"nats_subject,omitempty"`
 	// EncryptedToken is empty if the target needs no token.
-	EncryptedToken []byte `json:"encrypted_token,omitempty"`
+	EncryptedToken  []byte    `json:"encrypted_token,omitempty"`
+	EncryptionKeyID pki.KeyID `json:"encryption_key_id,omitempty"`
 }
 
 // SetToken stores token for the target called name.
-func (t *NotificationTarget) SetToken(name, token string, secretsKey *pki.SecretsKey) {
-	t.EncryptedToken = secretsKey.Encrypt(targetRegisterPrefix+name, token)
+func (t *NotificationTarget) SetToken(name, token string, encryptionKey *pki.EncryptionKey) {
+	t.EncryptedToken, t.EncryptionKeyID = encryptionKey.Encrypt(targetRegisterPrefix+name, token), encryptionKey.ID
 }
 
 // DecryptToken reverses SetToken. It returns "" if the target has no token.
@@ -44,10 +44,7 @@ func (t *NotificationTarget) DecryptToken(name string, secretsKey *pki.SecretsKe
 	if len(t.EncryptedToken) == 0 {
 		return "", nil
 	}
-	if secretsKey == nil {
-		return "", errors.New("the node has no secrets key")
-	}
-	return secretsKey.Decrypt(targetRegisterPrefix+name, t.EncryptedToken)
+	return secretsKey.Decrypt(t.EncryptionKeyID, targetRegisterPrefix+name, t.EncryptedToken)
 }
 
 func (t *NotificationTarget) validate() error {
@@ -97,6 +94,8 @@ func (s SetNotificationTarget) apply(c *Configuration, _ time.Time) error {
 		return newInvalidError("there are already %d notification targets", maxNotificationTargetCount)
 	case len(s.Target.EncryptedToken) > 0 && s.SecretsKeyID != c.SecretsKeyID:
 		return newSecretsKeyError(s.SecretsKeyID, c)
+	case len(s.Target.EncryptedToken) > 0 && s.Target.EncryptionKeyID != c.EncryptionKeyID:
+		return c.checkEncryptionKey(s.Target.EncryptionKeyID)
 	default:
 		if err := s.Target.validate(); err != nil {
 			return err

@@ -22,6 +22,8 @@ var commandRoles = map[reflect.Type]pki.Role{
 	reflect.TypeFor[AddAccessKey]():          pki.RoleManage,
 	reflect.TypeFor[RevokeAccessKey]():       pki.RoleManage,
 	reflect.TypeFor[RevokeCertificates]():    pki.RoleManage,
+	reflect.TypeFor[ActivateSecretsKey]():    pki.RoleManage,
+	reflect.TypeFor[ReencryptSecrets]():      pki.RoleManage,
 	reflect.TypeFor[SetBucketConsistency]():  pki.RoleManage,
 	reflect.TypeFor[SetBucketDurability]():   pki.RoleManage,
 	reflect.TypeFor[SetBucketQuota]():        pki.RoleManage,

@@ -8,6 +8,9 @@ import (
 	"github.com/epochstore/epochstore/internal/release"
 )
 
+// EncryptionBatchLength is the number of ciphertexts that one command should carry at most.
+const EncryptionBatchLength = 512
+
 // Secret is a secret access key. Formatting or logging it prints a placeholder.
 type Secret string
 
@@ -17,12 +20,22 @@ func (Secret) String() string { return "[redacted]" }
 func (s Secret) LogValue() slog.Value { return slog.StringValue(s.String()) }
 
 // EncryptSecret returns k with its Secret replaced by a Ciphertext. It returns k
-// unchanged if secretsKey is nil, as in a deployment of release 1.0.0.
-func (k AccessKey) EncryptSecret(secretsKey *pki.SecretsKey) AccessKey {
-	if secretsKey != nil {
-		k.Secret, k.Ciphertext = "", secretsKey.Encrypt(k.ID, string(k.Secret))
+// unchanged if encryptionKey is nil, as in a deployment of release 1.0.0.
+func (k AccessKey) EncryptSecret(encryptionKey *pki.EncryptionKey) AccessKey {
+	if encryptionKey != nil {
+		k.Secret, k.Ciphertext, k.EncryptionKeyID = "", encryptionKey.Encrypt(k.ID, string(k.Secret)), encryptionKey.ID
 	}
 	return k
+}
+
+// SelectEncryptionKey returns the key of secretsKey that encrypts new secrets. It returns nil without a SecretsKeyID, because some node may lack the key.
+func (c *Configuration) SelectEncryptionKey(secretsKey *pki.SecretsKey) (*pki.EncryptionKey, error) {
+	if c.SecretsKeyID == "" {
+		return nil, nil
+	} else if secretsKey.GetID() != c.SecretsKeyID {
+		return nil, newSecretsKeyError(secretsKey.GetID(), c)
+	}
+	return secretsKey.SelectKey(c.EncryptionKeyID)
 }
 
 // EncryptSecrets sets SecretsKeyID if it is empty, and replaces plaintext secrets by their ciphertexts.
@@ -39,17 +52,24 @@ func (e EncryptSecrets) apply(c *Configuration, _ time.Time) error {
 	var rows []catalogRow
 	for _, key := range e.Keys {
 		if stored := c.GetAccessKey(key.ID); stored != nil && stored.Secret != "" && len(key.Ciphertext) > 0 {
-			encrypted := *stored
-			encrypted.Secret, encrypted.Ciphertext = "", key.Ciphertext
-			row := newAccessKeyRow(encrypted)
-			if c.ClusterVersion >= release.VersionKeyUnits {
-				row.CreationRevision = new(c.getRow(kindAccessKey, key.ID)).getCreationRevision()
+			if err := c.checkEncryptionKey(key.EncryptionKeyID); err != nil {
+				return err
 			}
-			rows = append(rows, row)
+			rows = append(rows, c.newEncryptedKeyRow(*stored, key.Ciphertext))
 		}
 	}
 	c.changeCatalog(rows...)
 	return nil
+}
+
+// newEncryptedKeyRow returns the row of a stored key with a ciphertext of EncryptionKeyID.
+func (c *Configuration) newEncryptedKeyRow(key AccessKey, ciphertext []byte) catalogRow {
+	key.Secret, key.Ciphertext, key.EncryptionKeyID = "", ciphertext, c.EncryptionKeyID
+	row := newAccessKeyRow(key)
+	if c.ClusterVersion >= release.VersionKeyUnits {
+		row.CreationRevision = new(c.getRow(kindAccessKey, key.ID)).getCreationRevision()
+	}
+	return row
 }
 
 func newSecretsKeyError(secretsKeyID string, c *Configuration) error {

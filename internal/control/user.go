@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/network/pki"
 	"github.com/epochstore/epochstore/internal/object"
 )
 
@@ -27,11 +28,12 @@ type User struct {
 
 // AccessKey is a credential of a user. It has either a Secret or its Ciphertext.
 type AccessKey struct {
-	ID         string        `json:"id"`
-	Secret     Secret        `json:"secret,omitempty"`
-	Ciphertext []byte        `json:"ciphertext,omitempty"`
-	User       object.UserID `json:"user"`
-	CreatedAt  time.Time     `json:"created_at"`
+	ID              string        `json:"id"`
+	Secret          Secret        `json:"secret,omitempty"`
+	Ciphertext      []byte        `json:"ciphertext,omitempty"`
+	EncryptionKeyID pki.KeyID     `json:"encryption_key_id,omitempty"`
+	User            object.UserID `json:"user"`
+	CreatedAt       time.Time     `json:"created_at"`
 }
 
 // GetUser returns the user with the given ID, or nil.
@@ -120,7 +122,7 @@ func (c *Configuration) prepareAccessKey(user *User, key AccessKey, secretsKeyID
 		return catalogRow{}, newInvalidError("user %q has the maximum of %d access keys; revoke one first", user.Name, MaxAccessKeysPerUser)
 	}
 	key.User, key.CreatedAt = user.ID, now
-	return newAccessKeyRow(key), nil
+	return newAccessKeyRow(key), c.checkEncryptionKey(key.EncryptionKeyID)
 }
 
 // RevokeAccessKey removes an access key.

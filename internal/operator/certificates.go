@@ -25,20 +25,26 @@ func (o *Operator) ConfirmAuthority(ctx context.Context, authority *pki.Authorit
 	if err != nil {
 		return err
 	}
+	getUse := func(ctx context.Context, node topology.NodeID) (pki.AuthorityUse, error) {
+		return transport.CallJSON[pki.AuthorityUse](ctx, o.transport, node, transport.LaneRequest, MethodGetAuthorityUse, authority.GetCertificate().Raw)
+	}
+	if missing := listUnconfirmedNodes(ctx, configuration.ListMemberIDs(), getUse, condition); len(missing) > 0 {
+		return fmt.Errorf("nodes %v are unreachable or do not %s; copy their files, or remove those that are lost; nothing was changed", missing, expectation)
+	}
+	return nil
+}
+
+// listUnconfirmedNodes returns those of nodes for which getUse fails, or returns a value that does not satisfy condition.
+func listUnconfirmedNodes[Use any](ctx context.Context, nodes []topology.NodeID, getUse func(context.Context, topology.NodeID) (Use, error), condition func(Use) bool) []topology.NodeID {
 	ctx, cancel := context.WithTimeout(ctx, bootTimeout)
 	defer cancel()
-	members := configuration.ListMemberIDs()
-	confirmed := controlrpc.CallNodes(members, func(node topology.NodeID) error {
-		use, err := transport.CallJSON[pki.AuthorityUse](ctx, o.transport, node, transport.LaneRequest, MethodGetAuthorityUse, authority.GetCertificate().Raw)
+	return control.SubtractNodes(nodes, controlrpc.CallNodes(nodes, func(node topology.NodeID) error {
+		use, err := getUse(ctx, node)
 		if err == nil && !condition(use) {
 			return control.ErrConflict
 		}
 		return err
-	})
-	if missing := control.SubtractNodes(members, confirmed); len(missing) > 0 {
-		return fmt.Errorf("nodes %v are unreachable or do not %s; copy their files, or remove those that are lost; nothing was changed", missing, expectation)
-	}
-	return nil
+	}))
 }
 
 // RevokeCertificates returns once every reachable member refuses the certificates of revocation. Its result lists the other members.

@@ -33,11 +33,12 @@ func (o *Operator) issueKey(ctx context.Context, name string, secretsKey *pki.Se
 	if err != nil {
 		return control.AccessKey{}, err
 	}
-	if configuration.SecretsKeyID == "" { // Some node may not have the key yet.
-		secretsKey = nil
+	encryptionKey, err := configuration.SelectEncryptionKey(secretsKey)
+	if err != nil {
+		return control.AccessKey{}, err
 	}
 	key := control.GenerateAccessKey()
-	if _, err := o.Submit(ctx, newCommand(key.EncryptSecret(secretsKey), secretsKey.GetID())); err != nil {
+	if _, err := o.Submit(ctx, newCommand(key.EncryptSecret(encryptionKey), configuration.SecretsKeyID)); err != nil {
 		return control.AccessKey{}, err
 	}
 	key.User, err = o.FindUserID(ctx, name)

@@ -182,6 +182,7 @@ func (c *Client) Start(replicas LocalReplicas) {
 	transport.HandleJSON(c.transport, methodSealNode, transport.AccessNodes, c.handleSealNode)
 	transport.HandleJSON(c.transport, methodReportShards, transport.AccessAll, c.handleReportShards)
 	transport.HandleJSON(c.transport, methodFetchCatalog, transport.AccessAll, c.handleFetchCatalog)
+	transport.HandleJSON(c.transport, methodGetSecretsKeyUse, transport.AccessOperator, c.handleGetSecretsKeyUse)
 	transport.HandleJSON(c.transport, methodReadAuditLog, transport.AccessOperator, c.handleReadAuditLog)
 	transport.HandleAction(c.transport, methodAllowStaleReads, transport.Action[struct{}]{Name: "allow_stale_reads", Role: pki.RoleFailover}, c.handleAllowStaleReads)
 	transport.HandleJSON(c.transport, methodHoldUploads, transport.AccessOperator, c.handleHoldUploads)

@@ -31,7 +31,7 @@ var mergeClasses = map[reflect.Type]fieldClasses{
 	reflect.TypeFor[MachineState](): {combined: []string{"Configuration", "Watermarks"}, reset: []string{"seedAttemptID", "backlogs"}},
 	reflect.TypeFor[Configuration](): {
 		merged:   []string{"ClusterVersion", "HasServed", "IsEncrypted", "Nodes", "Leaving", "Retired", "Disks", "ChangeRevisions", "Settings", "NotificationTargets"},
-		combined: []string{"Catalog", "Clusters", "Epochs", "ForcedConflicts", "RevivedBuckets", "MergedRevisions", "MergedCatalogRevisions", "RevocationRevision", "EncryptionKeyID", "CertificateRevocations", "AuditCounts"},
+		combined: []string{"Catalog", "Clusters", "Epochs", "ForcedConflicts", "RevivedBuckets", "MergedRevisions", "MergedCatalogRevisions", "RevocationRevision", "EncryptionKeyID", "CertificateRevocations", "AuditCounts", "OperatorCertificates"},
 		kept: []string{"FormatVersion", "Revision", "TermStarts", "TopologyRevision", "CatalogRevision", "Epoch", "Pending", "Forwarding", "SkipsEpochs",
 			"DrainedThrough", "BacklogSummaries", "ShardCount", "Forks", "RecoveredBuckets", "RecentDeletions", "SecretsKeyID", "HistoryID", "HistoryStartedAt", "ChangedAt"},
 		reset: []string{"Voters", "IsWitnessWeighted", "InitialVoters", "DepartingVoters", "SeedWatermarks", "SeedBacklogs", "AwaitedNodes", "TransferredNodes", "SupersededWitnesses"},
@@ -90,6 +90,7 @@ func (s *testState) changeEveryMergedField() {
 		SetBucketObjectLock{Bucket: photos, State: ObjectLockEnabled, Epoch: s.Epoch, DefaultRetention: RetentionRule{Mode: object.RetentionGovernance, Days: 1}},
 		SetBucketTags{Bucket: photos, Tags: []object.Pair{{Name: "team"}}},
 		SetBucketLifecycle{Bucket: photos, Rules: lifecycle.Rules{{IsEnabled: true, Days: 1}}, HasVaryingTransitionSize: true})
+	s.applyCommands(RecordEncryption{Revision: s.Revision})
 	s.failOver(b)
 	s.applyCommands(RebuildCluster{Cluster: a, Incarnation: 1, Nodes: nodes[:3], WriteOff: true}, BeginBucketDeletion{Bucket: deleted},
 		ChangeNodes{Add: nodes[3:], Remove: []topology.NodeID{nodes[0].ID}}, RegisterDisks{Disks: []Disk{{ID: topology.NewDiskID(nodes[1].ID, 1), Directory: "/disk"}}})

@@ -161,6 +161,10 @@ func (f FinishDiskEvacuation) apply(c *Configuration, _ time.Time) error {
 	if f.Revision != 0 && c.ChangeRevisions[makeRemovalRegister(f.ID.GetNode())] > f.Revision {
 		return fmt.Errorf("%w: the removal of the node of disk %s may have been cancelled since revision %d", ErrConflict, f.ID, f.Revision)
 	}
-	c.FindDisk(f.ID).State = DiskRetired
+	disk := c.FindDisk(f.ID)
+	if f.Revision != 0 && c.ChangeRevisions[makeDiskRegister(*disk)] > f.Revision {
+		return fmt.Errorf("%w: disk %s may have been in service since revision %d", ErrConflict, f.ID, f.Revision)
+	}
+	disk.State = DiskRetired
 	return nil
 }

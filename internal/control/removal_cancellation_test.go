@@ -28,6 +28,21 @@ func TestCancelledRemovalRetiresNeitherTheNodeNorItsDisk(t *testing.T) {
 	s.expectResult(cancellation, ErrInvalid)
 }
 
+func TestDelayedEndOfAnEarlierEvacuationRetiresNoDisk(t *testing.T) {
+	s, id, _, _ := newRemovalState(t)
+	disk := Disk{ID: topology.NewDiskID(id, 1), Directory: "packs", State: DiskActive}
+	for _, node := range s.ListNodeIDs(a) {
+		s.applyCommands(RegisterDisks{Disks: []Disk{{ID: topology.NewDiskID(node, 2), Directory: "other"}}})
+	}
+	s.applyCommands(RegisterDisks{Disks: []Disk{disk}}, RetireDisk{ID: disk.ID})
+	delayed := s.PlanEvacuationEnd(disk.ID)
+	s.applyCommands(RegisterDisks{Disks: []Disk{disk}}, RetireDisk{ID: disk.ID})
+	s.expectResult(delayed, ErrConflict)
+	current := s.PlanEvacuationEnd(disk.ID)
+	// Neither a repeated retirement nor the registration by a restarted node invalidates a check.
+	s.applyCommands(RetireDisk{ID: disk.ID}, RegisterDisks{Disks: []Disk{{ID: disk.ID, Directory: disk.Directory}}}, current)
+}
+
 func TestMergeTakesTheLaterOfARemovalAndItsCancellation(t *testing.T) {
 	_, id, removal, cancellation := newRemovalState(t)
 	for name, test := range map[string]struct {

@@ -43,7 +43,7 @@ A bucket refuses uploads from a few seconds after it has reached a limit of its 
 	consistency := command.Flags().String("consistency", "", "`mode` of the bucket while an epoch is undrained: strict or available")
 	durability := command.Flags().String("durability", "", "`clusters` that a write waits for by default: one-cluster or both-clusters")
 	feed := command.Flags().String("feed", "", "`state` of the change feed: on or off")
-	quotaBytes := command.Flags().Int64("quota-bytes", 0, "`size` at which the bucket refuses uploads; 0 is unlimited")
+	quotaBytes := command.Flags().String("quota-bytes", "", "`size` at which the bucket refuses uploads, such as 500GB or 2TiB; 0 is unlimited")
 	quotaObjects := command.Flags().Int64("quota-objects", 0, "`count` of objects and versions at which the bucket refuses uploads; 0 is unlimited")
 	asJSON := command.Flags().Bool("json", false, "print JSON")
 	return setOperatorRunner(command, func(command *cobra.Command, client *operator.Operator, file *config.File, arguments []string) error {
@@ -60,11 +60,15 @@ A bucket refuses uploads from a few seconds after it has reached a limit of its 
 			}
 			change.HasFeed = new(*feed == "on")
 		}
-		if *quotaBytes < 0 || *quotaObjects < 0 {
-			return fmt.Errorf("--quota-bytes is %d and --quota-objects is %d, expected no negative value", *quotaBytes, *quotaObjects)
+		if *quotaObjects < 0 {
+			return fmt.Errorf("--quota-objects is %d, expected no negative value", *quotaObjects)
 		}
 		if command.Flags().Changed("quota-bytes") {
-			change.QuotaBytes = quotaBytes
+			byteCount, err := parseByteCount("--quota-bytes", *quotaBytes)
+			if err != nil {
+				return err
+			}
+			change.QuotaBytes = &byteCount
 		}
 		if command.Flags().Changed("quota-objects") {
 			change.QuotaObjects = quotaObjects

@@ -371,6 +371,14 @@ groups:
           summary: 'Certificates at site {{ $labels.affected_site }} expire within 21 days'
           action: 'Run "epochstore certificates renew", or renew them with their own authority, and copy the files to the nodes.'
 
+      - alert: EpochstoreOperatorCertificateExpiring
+        expr: max by (affected_site, affected_node) (epochstore_problem{kind="OperatorCertificateExpiring"})
+        for: 0s
+        labels: {severity: warning}
+        annotations:
+          summary: 'Certificates of operators expire within 21 days'
+          action: 'Replace each with "epochstore certificates issue", or run "epochstore certificates revoke" if it is no longer needed.'
+
       - alert: EpochstoreErasureOverdue
         expr: max by (affected_site, affected_node) (epochstore_problem{kind="ErasureOverdue"})
         for: 7200s

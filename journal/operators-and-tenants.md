@@ -1,7 +1,7 @@
 # Operators, sessions and tenants
 
 `purge --override-policy` and `user rotate root` left no record. One operator certificate had every right for ten years, and a copy of it still worked
-after `certificates renew`. A user whose keys were revoked kept serving a public bucket. The options below were compared by reading, and none was measured.
+after `certificates renew`. A user whose keys were revoked kept serving a public bucket. The options below were compared by reading.
 
 ## The audit log
 
@@ -17,11 +17,27 @@ The holds of a switchover are not recorded: every node would commit an entry jus
 An audited command changes the catalog, so a node fetches one page before it adopts that Configuration. That includes the first step of an operator's
 failover or switchover, and costs one more round trip to the control leader. An automatic failover has no entry, and does not pay it.
 
+The time of the command, before and after the audit log, on 2 x 6 nodes of `dev up` with a link delay of 40 ms on an idle 32-vCPU AMD EPYC machine, in three alternating runs:
+
+| Command | Samples of each | Before, median (range) | After |
+|---|---|---|---|
+| `switchover` | 18 | 3,384 ms (3,242 to 3,508) | 3,428 ms (3,310 to 3,569) |
+| `failover`, old primary running | 6 | 2,931 ms (2,904 to 3,029) | 2,938 ms (2,924 to 2,999) |
+| `failover`, old primary stopped | 6 | 2,884 ms (2,839 to 2,938) | 2,875 ms (2,864 to 2,887) |
+| `failover --force` | 3 | 7,880 ms (7,879 to 7,909) | 7,881 ms (7,879 to 7,913) |
+
+No failover is slower. The switchover's median is one round trip higher, which is within its spread.
+
+Any user can cause a refusal, and each entry costs a control command that every node stores. So failures of users have their own ring buffer, a limit for each user,
+and no sync of their own.
+
 ## Revocation
 
 64c2604 revoked the certificates of a name that were issued before a date, which compared the clocks of two hosts. A list of valid certificates would lock
 an operator out after a forced failover from a stale state. A revocation now names either a name for good or a serial number, and a merge takes the union.
 The common name of a named certificate is not `operator`, because a node of an earlier release would give that every right.
+
+A node could learn the expiry of a certificate from its connections. That would miss the one that is kept for emergencies, so `certificates issue` registers it instead.
 
 ## Sessions
 

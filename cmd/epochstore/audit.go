@@ -33,6 +33,8 @@ func formatAuditLog(auditLog controlrpc.AuditLog) string {
 		actor := "user " + cmp.Or(entry.User, "(anonymous)")
 		if entry.Operator != "" {
 			actor = "operator " + entry.Operator
+		} else if entry.Session != "" {
+			actor += " as " + entry.Session
 		}
 		action := strings.TrimSpace(entry.Action + " " + entry.Arguments)
 		if entry.Node != 0 {

@@ -21,6 +21,6 @@ func newCertificatesCommand() *cobra.Command {
 		return nil
 	}
 	command := newGroupCommand("certificates", "Issue, revoke, renew and rotate the certificates of a deployment")
-	command.AddCommand(renew, newCertificateIssueCommand(), newCertificateRevokeCommand(), newCertificateListCommand(), newCertificateRotationCommand())
+	command.AddCommand(renew, newCertificateIssueCommand(), newCertificateRegisterCommand(), newCertificateRevokeCommand(), newCertificateListCommand(), newCertificateRotationCommand())
 	return command
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -14,7 +15,10 @@ import (
 	"github.com/epochstore/epochstore/internal/operator"
 )
 
-const defaultOperatorLifetime = 365 * 24 * time.Hour
+const (
+	defaultOperatorLifetime = 365 * 24 * time.Hour
+	registrationTimeout     = 10 * time.Second
+)
 
 func newCertificateIssueCommand() *cobra.Command {
 	command := &cobra.Command{Use: "issue NAME", Short: "Issue the certificate of a named operator; needs ca.key", Args: cobra.ExactArgs(1)}
@@ -35,12 +39,40 @@ func newCertificateIssueCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if err := registerCertificate(command.Context(), file, *identity); err != nil {
+			command.PrintErrf("The certificate is valid, but no alert will announce its expiry until you run \"epochstore certificates register\": %v\n", err)
+		}
 		return printReport(command.OutOrStdout(), identity, *asJSON, func(issued *pki.OperatorIdentity) string {
 			return fmt.Sprintf("Issued certificate %s to %s with the role %s, until %s.\nMove the files in %s to that operator's certificate directory, beside ca.crt.\n",
 				issued.Serial, issued.Name, issued.Role, issued.ExpiresAt.Format(time.RFC3339), *outputDirectory)
 		})
 	}
 	return command
+}
+
+// registerCertificate may fail without harm: an operator must be able to replace a revoked or expired certificate, also during an outage.
+func registerCertificate(ctx context.Context, file *config.File, identity pki.OperatorIdentity) error {
+	client, err := operator.Dial(file)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(ctx, registrationTimeout)
+	defer cancel()
+	return client.RegisterCertificates(ctx, identity)
+}
+
+func newCertificateRegisterCommand() *cobra.Command {
+	command := &cobra.Command{Use: "register", Short: "Have the expiry of every certificate that this host has issued announced", Args: cobra.NoArgs}
+	return setOperatorRunner(command, func(command *cobra.Command, client *operator.Operator, file *config.File, _ []string) error {
+		issued, err := pki.ListOperators(file.GetCertificateDirectory())
+		if err != nil {
+			return err
+		} else if len(issued) == 0 {
+			return errors.New("this host has issued no certificate to a named operator; run the command where ca.key is")
+		}
+		return client.RegisterCertificates(command.Context(), issued...)
+	})
 }
 
 func newCertificateRevokeCommand() *cobra.Command {

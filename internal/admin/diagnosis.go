@@ -40,6 +40,9 @@ func diagnoseStatus(status *Status) Diagnosis {
 	}
 	d.checkNotifications()
 	d.checkReleases()
+	if text := d.describeExpiries(status.OperatorExpiries); text != "" {
+		d.addProblem(problem.OperatorCertificateExpiring, 0, "%s.", text)
+	}
 	d.checkForcedConflicts()
 	if len(status.RevivedBuckets) > 0 {
 		d.addProblem(problem.BucketRevived, 0, "A forced failover missed the deletion of %s. Public access is now blocked. Each has new objects or settings, or was created again. A bucket that the other cluster created is now NAME-recovered-ID.", strings.Join(status.RevivedBuckets, ", "))

@@ -15,8 +15,6 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-const certificateWarningPeriod = 21 * 24 * time.Hour
-
 var symptomDescriptions = map[control.Symptom]string{
 	control.SymptomRoundTrip: "Round trips far above the cluster's median",
 	control.SymptomSync:      "Log syncs far above the cluster's median",
@@ -34,7 +32,7 @@ func (d *diagnoser) checkNodes(site topology.Site) {
 		return formatIf(node.IsDiskFull, "Refusing %s", node.RefusedWrites)
 	})
 	d.addNodeProblem(problem.MasterKeyUnavailable, site, func(node *NodeStatus) string { return node.Encryption.KeyError })
-	d.addNodeProblem(problem.CertificateExpiring, site, d.describeExpiringCertificates)
+	d.addNodeProblem(problem.CertificateExpiring, site, func(node *NodeStatus) string { return d.describeExpiries(node.CertificateExpiries) })
 	d.addNodeProblem(problem.ErasureOverdue, site, func(node *NodeStatus) string {
 		return formatIf(node.Erasure.IsOverdue, "Overdue (%s)", cmp.Or(node.Erasure.Error, "the node or one of its shards has not finished"))
 	})
@@ -104,10 +102,11 @@ func describeDamage(node *NodeStatus) string {
 	return formatIf(node.CorruptBodies+fragmentCount > 0, "%d in the log and %d in fragments since the node started", node.CorruptBodies, fragmentCount)
 }
 
-func (d *diagnoser) describeExpiringCertificates(node *NodeStatus) string {
+// describeExpiries names the certificates that expire within the warning period.
+func (d *diagnoser) describeExpiries(expiries map[string]time.Time) string {
 	var texts []string
-	for _, name := range slices.Sorted(maps.Keys(node.CertificateExpiries)) {
-		if expiry := node.CertificateExpiries[name]; expiry.Sub(d.status.TakenAt) < certificateWarningPeriod {
+	for _, name := range slices.Sorted(maps.Keys(expiries)) {
+		if expiry := expiries[name]; expiry.Sub(d.status.TakenAt) < control.CertificateWarningPeriod {
 			texts = append(texts, fmt.Sprintf("%q is valid until %s", name, expiry.UTC().Format(time.RFC3339)))
 		}
 	}

@@ -66,7 +66,8 @@ type deployment struct {
 	ForcedConflicts []control.ForcedConflict            `json:",omitempty"`
 	AwaitedNodes    map[topology.Site][]topology.NodeID `json:",omitempty"`
 
-	IsWitnessWeighted bool `json:",omitempty"`
+	IsWitnessWeighted bool                 `json:",omitempty"`
+	OperatorExpiries  map[string]time.Time `json:",omitempty"`
 }
 
 func getRevision(configuration *control.Configuration) revision {
@@ -103,6 +104,7 @@ func describeDeployment(configuration *control.Configuration) *deployment {
 		AwaitedNodes:    awaitedNodes,
 
 		IsWitnessWeighted: configuration.IsWitnessWeighted,
+		OperatorExpiries:  configuration.GetOperatorExpiries(),
 	}
 }
 

@@ -48,6 +48,8 @@ type Status struct {
 	// ControlGeneration rises with each forced failover and recovery of the control group.
 	ControlGeneration uint32                   `json:"control_generation"`
 	ForcedConflicts   []control.ForcedConflict `json:"forced_conflicts,omitempty"`
+	// OperatorExpiries holds, by name, when the last registered certificate of each operator expires.
+	OperatorExpiries map[string]time.Time `json:"operator_expiries,omitempty"`
 	// RevivedBuckets names the deleted buckets that were kept after a forced failover, for their uploads or because they had been created again.
 	RevivedBuckets []string                         `json:"revived_buckets,omitempty"`
 	Clusters       map[topology.Site]*ClusterStatus `json:"clusters"`
@@ -172,6 +174,7 @@ func buildStatus(recent []*snapshot) *Status {
 		ClusterVersion:    current.ClusterVersion,
 		IsEncrypted:       current.IsEncrypted,
 		RevivedBuckets:    current.RevivedBuckets,
+		OperatorExpiries:  current.OperatorExpiries,
 		ControlGeneration: current.Revision.Generation,
 		ForcedConflicts:   current.ForcedConflicts,
 		Clusters:          map[topology.Site]*ClusterStatus{},

@@ -24,9 +24,10 @@ const (
 type auditClass string
 
 const (
-	auditOperators auditClass = "operator"
-	auditRefusals  auditClass = "refusal"
-	auditUsers     auditClass = "user"
+	auditOperators    auditClass = "operator"
+	auditRefusals     auditClass = "refusal"
+	auditUsers        auditClass = "user"
+	auditUserFailures auditClass = "user-failure"
 )
 
 // Actor is the operator or the S3 client that has made a request. An anonymous client has only an Address.
@@ -60,6 +61,8 @@ type AuditEntry struct {
 
 func (e *AuditEntry) getClass() auditClass {
 	switch {
+	case e.Operator == "" && e.Outcome != transport.OutcomeCommitted:
+		return auditUserFailures
 	case e.Operator == "":
 		return auditUsers
 	case e.Outcome == transport.OutcomeRefused:
@@ -91,6 +94,12 @@ func (s *Submission) FormatArguments() string {
 		return command.UserName + " " + command.Key.ID
 	case *SetNotificationTarget:
 		return fmt.Sprintf("%s removed=%t", command.Name, command.Target == nil)
+	case *RegisterCertificates:
+		var texts []string
+		for _, certificate := range command.Certificates {
+			texts = append(texts, fmt.Sprintf("%s role=%s serial=%s expires=%s", certificate.Name, certificate.Role, certificate.Serial, certificate.ExpiresAt.Format(time.RFC3339)))
+		}
+		return strings.Join(texts, ", ")
 	case *ReencryptSecrets:
 		return fmt.Sprintf("key=%s count=%d", command.EncryptionKeyID, len(command.Replacements))
 	case *EncryptSecrets, *MergeCatalog, *MergeConfiguration:

@@ -3,6 +3,7 @@ package control
 import (
 	"crypto/rand"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -40,6 +41,31 @@ func (s *testState) expectAuditedOperators(expected ...string) {
 	if slices.Sort(names); !slices.Equal(names, expected) {
 		s.t.Errorf("the audit log has entries of %v, expected %v", names, expected)
 	}
+}
+
+func TestOperatorExpiresWithItsLastCertificate(t *testing.T) {
+	const day = 24 * time.Hour
+	now, serial := time.Now().UTC().Truncate(time.Second), 0
+	makeCertificate := func(name string, age, lifetime time.Duration) pki.OperatorIdentity {
+		serial++
+		return pki.OperatorIdentity{Name: name, Serial: fmt.Sprintf("%040x", serial), IssuedAt: now.Add(-age), ExpiresAt: now.Add(lifetime - age)}
+	}
+	first, second, expired := makeCertificate("ann", 360*day, 365*day), makeCertificate("ann", 0, 365*day), makeCertificate("bob", 400*day, 365*day)
+	replaced := newAuditedState(t)
+	replaced.applyCommands(RegisterCertificates{[]pki.OperatorIdentity{first, expired, makeCertificate("temporary", 0, day)}})
+	s := replaced.forkGroup(b)
+	expectExpiries := func(expected map[string]time.Time) {
+		t.Helper()
+		if actual := s.GetOperatorExpiries(); !maps.EqualFunc(actual, expected, time.Time.Equal) {
+			t.Errorf("the expiries are %v, expected %v", actual, expected)
+		}
+	}
+	expectExpiries(map[string]time.Time{"ann": first.ExpiresAt, "bob": expired.ExpiresAt})
+	replaced.applyCommands(RegisterCertificates{[]pki.OperatorIdentity{second}})
+	s.recoverChanges(replaced.Configuration)
+	expectExpiries(map[string]time.Time{"ann": second.ExpiresAt, "bob": expired.ExpiresAt})
+	s.applyCommands(RevokeCertificates{pki.Revocation{Serial: second.Serial}}, RevokeCertificates{pki.Revocation{Name: "bob"}})
+	expectExpiries(map[string]time.Time{"ann": first.ExpiresAt})
 }
 
 func TestAuditEntriesOmitSecretsAndRefusalsInvalidateNoPlan(t *testing.T) {

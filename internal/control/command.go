@@ -53,8 +53,9 @@ var commandTypes = map[string]reflect.Type{
 	"activate_secrets_key": reflect.TypeFor[ActivateSecretsKey](),
 	"reencrypt_secrets":    reflect.TypeFor[ReencryptSecrets](),
 
-	"revoke_certificates":  reflect.TypeFor[RevokeCertificates](),
-	"record_audit_entries": reflect.TypeFor[RecordAuditEntries](),
+	"register_certificates": reflect.TypeFor[RegisterCertificates](),
+	"revoke_certificates":   reflect.TypeFor[RevokeCertificates](),
+	"record_audit_entries":  reflect.TypeFor[RecordAuditEntries](),
 
 	"merge_catalog":       reflect.TypeFor[MergeCatalog](),
 	"merge_configuration": reflect.TypeFor[MergeConfiguration](),

@@ -118,8 +118,9 @@ type Configuration struct {
 	EncryptionKeyID pki.KeyID `json:"encryption_key_id,omitempty"`
 
 	// CertificateRevocations only grows. AuditCounts holds the number of entries that each class has ever had.
-	CertificateRevocations []pki.Revocation      `json:"certificate_revocations,omitempty"`
-	AuditCounts            map[auditClass]uint64 `json:"audit_counts,omitempty"`
+	CertificateRevocations []pki.Revocation       `json:"certificate_revocations,omitempty"`
+	AuditCounts            map[auditClass]uint64  `json:"audit_counts,omitempty"`
+	OperatorCertificates   []pki.OperatorIdentity `json:"operator_certificates,omitempty"`
 
 	NotificationTargets map[string]*NotificationTarget `json:"notification_targets,omitempty"` // By name.
 

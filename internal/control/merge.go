@@ -62,6 +62,7 @@ func (m MergeConfiguration) apply(c *Configuration, now time.Time) error {
 		c.EncryptionKeyID = replaced.EncryptionKeyID
 	}
 	c.addRevocations(replaced.CertificateRevocations...)
+	c.addCertificates(replaced.OperatorCertificates)
 	c.recordForcedConflicts(replaced, now)
 	if m.IsCatalogMerged {
 		c.MergedRevisions = c.MergedRevisions.addRevisions(replaced.getHistory()...)

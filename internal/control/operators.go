@@ -21,6 +21,7 @@ var commandRoles = map[reflect.Type]pki.Role{
 	reflect.TypeFor[DeleteUser]():            pki.RoleManage,
 	reflect.TypeFor[AddAccessKey]():          pki.RoleManage,
 	reflect.TypeFor[RevokeAccessKey]():       pki.RoleManage,
+	reflect.TypeFor[RegisterCertificates]():  pki.RoleManage,
 	reflect.TypeFor[RevokeCertificates]():    pki.RoleManage,
 	reflect.TypeFor[ActivateSecretsKey]():    pki.RoleManage,
 	reflect.TypeFor[ReencryptSecrets]():      pki.RoleManage,

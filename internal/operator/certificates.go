@@ -47,6 +47,15 @@ func listUnconfirmedNodes[Use any](ctx context.Context, nodes []topology.NodeID,
 	}))
 }
 
+// RegisterCertificates records certificates in the audit log, and has their expiry announced.
+func (o *Operator) RegisterCertificates(ctx context.Context, certificates ...pki.OperatorIdentity) error {
+	if _, err := o.Refresh(ctx); err != nil {
+		return err
+	}
+	_, err := o.submitIdempotent(ctx, control.RegisterCertificates{Certificates: certificates})
+	return err
+}
+
 // RevokeCertificates returns once every reachable member refuses the certificates of revocation. Its result lists the other members.
 func (o *Operator) RevokeCertificates(ctx context.Context, revocation pki.Revocation) (unreachable []topology.NodeID, err error) {
 	if o.transport.GetOperatorIdentity().IsRevokedBy(revocation) {

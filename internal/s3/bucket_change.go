@@ -37,17 +37,7 @@ func (r *request) makeChangeContext(preconditions ...func(current *control.Bucke
 		}
 		return nil
 	}
-	actor := control.Actor{AccessKeyID: r.identity.AccessKeyID}
-	if user := r.server.control.GetConfiguration().GetUser(r.identity.User); user != nil {
-		actor.User = user.Name
-	}
-	if session := r.identity.Session; session != nil {
-		actor.Session = session.Name
-	}
-	if address := findSourceAddress(r.http.RemoteIP().String(), r.Headers.Get(forwardedForHeader), r.server.options.TrustedProxies); address.IsValid() {
-		actor.Address = address.String()
-	}
-	return controlrpc.WithRequester(r.server.ctx, controlrpc.Requester{Actor: actor, AuthorizeChange: authorizeChange})
+	return controlrpc.WithRequester(r.server.ctx, controlrpc.Requester{Actor: r.makeActor(), AuthorizeChange: authorizeChange})
 }
 
 // reportBucketChange reports the epoch and the version of a successful request's bucket change, if it made one.

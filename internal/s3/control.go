@@ -20,6 +20,7 @@ type Control interface {
 	WaitForCatalog(ctx context.Context) error
 	ConfirmAdoption(ctx context.Context, configuration *control.Configuration) error
 	DecryptSecret(key *control.AccessKey) (string, error)
+	AuditUserFailure(entry control.AuditEntry)
 
 	GetRole() controlrpc.RoleStatus
 	IsPrimary() bool

@@ -145,6 +145,11 @@ func (o *operation) isWrite() bool {
 	return o.method == "PUT" || o.method == "POST" || o.method == "DELETE"
 }
 
+// changesBucket reports whether the operation creates or deletes a bucket, or changes a setting of one.
+func (o *operation) changesBucket() bool {
+	return o.resource == onBucket && (o.method == "PUT" || o.method == "DELETE")
+}
+
 // readsObjects tells a read of objects from one of a bucket's settings.
 func (o *operation) readsObjects() bool {
 	return o.resource == onObject || strings.HasPrefix(o.name, "List")

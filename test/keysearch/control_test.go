@@ -97,6 +97,8 @@ func (c controlClient) Refresh(context.Context) (*control.Configuration, error) 
 	return c.GetConfiguration(), nil
 }
 
+func (controlClient) AuditUserFailure(control.AuditEntry) {}
+
 func (controlClient) DecryptSecret(key *control.AccessKey) (string, error) {
 	return string(key.Secret), nil
 }

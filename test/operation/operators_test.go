@@ -10,8 +10,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
 
 	"github.com/epochstore/epochstore/internal/config"
 	"github.com/epochstore/epochstore/internal/control"
@@ -98,6 +100,60 @@ func TestRolesLimitOperatorsAndEveryCommandIsAudited(t *testing.T) {
 	if text := fmt.Sprint(auditLog); strings.Contains(text, key.Secret) || strings.Contains(text, "secret-name") || !strings.Contains(text, "override_policy=true") {
 		t.Errorf("the audit log is %s, expected the purge's flag, and neither its prefix nor a secret key", text)
 	}
+}
+
+func TestFailedBucketChangesAreAuditedUpToALimitForEachUser(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, devcluster.Options{})
+	file := *cluster.GetConfig()
+	file.S3.TrustedProxies = nil // As "init" writes it.
+	cluster.RequireNoError(file.Save())
+	cluster.KillNode(topology.NewNodeID(a, 0))
+	cluster.BootCluster(a)
+	cluster.WaitUntilHealthy()
+	endpoint, reader := cluster.GetEndpoints(a)[0], issueOperator(t, cluster, "reader", pki.RoleObserve)
+	root := cluster.NewClient(endpoint)
+	cluster.RequireNoError(root.MakeBucket(t.Context(), "photos", minio.MakeBucketOptions{}))
+	key := runJSONCommand[issuedKey](cluster, "user", "create", "ann")
+	stranger := newKeyClient(cluster, endpoint, credentials.NewStaticV4(key.ID, key.Secret, ""))
+	expectErrorCode(t, "PutObject", uploadText(t, stranger, "photos", "cat"), "AccessDenied")
+	for range 3 {
+		expectErrorCode(t, "PutBucketVersioning", stranger.EnableVersioning(t.Context(), "photos"), "AccessDenied")
+	}
+	for index := range 100 {
+		expectErrorCode(t, "DeleteBucket", stranger.RemoveBucket(t.Context(), fmt.Sprint("missing-", index)), "NoSuchBucket")
+	}
+	cluster.RequireNoError(uploadText(t, root, "photos", "cat"))
+	expectErrorCode(t, "DeleteBucket", root.RemoveBucket(t.Context(), "photos"), "BucketNotEmpty")
+
+	counts := map[string]int{}
+	for _, entry := range waitForAuditEntries(cluster, reader, "ann refused PutBucketVersioning", "root refused DeleteBucket").Entries {
+		if entry.User == "ann" {
+			counts[entry.Action]++
+		}
+	}
+	// The requests may span two windows of a minute.
+	if counts["PutObject"] > 0 || counts["PutBucketVersioning"] > 2 || counts["DeleteBucket"] < 19 || counts["DeleteBucket"] > 40 {
+		t.Errorf("the entries of user ann are %v, expected none for an object, one for equal requests, and 20 in each window", counts)
+	}
+}
+
+func TestStatusAnnouncesTheExpiryOfAnOperatorCertificate(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, devcluster.Options{})
+	hasWarning := func() bool {
+		output, _ := cluster.TryCommand("status", "--json")
+		return strings.Contains(output, "OperatorCertificateExpiring")
+	}
+	lifetime := control.CertificateWarningPeriod + 3*time.Second
+	cluster.RunCommand("certificates", "issue", "ann", "--lifetime", lifetime.String(), "--dir", t.TempDir())
+	cluster.WaitUntil("status warns", hasWarning)
+	// This certificate is issued as during an outage.
+	_, err := cluster.GetConfig().IssueOperatorCertificate(t.TempDir(), "ann", pki.RoleObserve, 2*lifetime)
+	cluster.RequireNoError(err)
+	cluster.RunCommand("certificates", "register")
+	cluster.WaitUntil("the warning ends", func() bool { return !hasWarning() })
+	waitForAuditEntries(cluster, issueOperator(t, cluster, "reader", pki.RoleObserve), "operator committed register_certificates")
 }
 
 func TestRevocationsAndAuditEntriesSurviveAForcedFailover(t *testing.T) {

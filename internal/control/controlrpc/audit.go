@@ -31,16 +31,20 @@ const (
 	auditRetryInterval  = time.Second
 	// repetitionWindow is the time during which equal repetitive events share an entry.
 	repetitionWindow = time.Minute
-	auditReadTimeout = 30 * time.Second
+	// maxUserEntriesPerWindow bounds the control commands that one user's failed requests cause on a node.
+	maxUserEntriesPerWindow = 20
+	auditReadTimeout        = 30 * time.Second
 )
 
 type auditOutbox struct {
 	lock     chan struct{} // Holds an element while the fields below are in use. The holder waits for the disk.
 	onAppend chan struct{}
 
-	entries      []control.AuditEntry
-	recentEvents map[transport.OperatorEvent]bool // The repetitive ones since windowStart, without Caller.Address.
-	windowStart  time.Time
+	entries       []control.AuditEntry
+	isUnsaved     bool
+	recentEntries map[control.AuditEntry]bool // The repetitive ones since windowStart, without ID, Time, Node and Address.
+	countsByUser  map[string]int              // Of recentEntries.
+	windowStart   time.Time
 }
 
 func (o *auditOutbox) acquireLock() (unlock func()) {
@@ -53,15 +57,27 @@ func (o *auditOutbox) listEntries() []control.AuditEntry {
 	return slices.Clone(o.entries)
 }
 
-// isRepetition reports whether an entry of the current window covers event. The caller holds the lock.
-func (o *auditOutbox) isRepetition(event transport.OperatorEvent) bool {
+// isRedundant reports whether the current window has an equal entry, or has reached the limit for the entry's user. The caller holds the lock.
+func (o *auditOutbox) isRedundant(entry control.AuditEntry) bool {
 	if time.Since(o.windowStart) >= repetitionWindow {
-		o.recentEvents, o.windowStart = map[transport.OperatorEvent]bool{}, time.Now()
+		o.recentEntries, o.countsByUser, o.windowStart = map[control.AuditEntry]bool{}, map[string]int{}, time.Now()
 	}
-	event.Caller.Address = ""
-	isRecent := o.recentEvents[event]
-	o.recentEvents[event] = true
-	return isRecent
+	entry.Address = ""
+	if o.recentEntries[entry] || entry.Operator == "" && o.countsByUser[entry.User] >= maxUserEntriesPerWindow {
+		return true
+	}
+	if o.recentEntries[entry] = true; entry.Operator == "" {
+		o.countsByUser[entry.User]++
+	}
+	return false
+}
+
+// selectEvictedIndex returns the oldest entry of a user, or else the oldest refusal, or else the oldest entry. The caller holds the lock.
+func (o *auditOutbox) selectEvictedIndex() int {
+	if index := slices.IndexFunc(o.entries, func(entry control.AuditEntry) bool { return entry.Operator == "" }); index >= 0 {
+		return index
+	}
+	return max(0, slices.IndexFunc(o.entries, func(entry control.AuditEntry) bool { return entry.Outcome == transport.OutcomeRefused }))
 }
 
 func (c *Client) getOutboxPath() string {
@@ -81,29 +97,50 @@ func (c *Client) openOutbox() {
 
 // saveOutbox only logs a failure, because a full disk must not block the commands that end an outage. The caller holds the lock.
 func (c *Client) saveOutbox() {
+	c.outbox.isUnsaved = false
 	if err := atomicfile.WriteJSON(c.options.FS, c.getOutboxPath(), struct{ Entries []control.AuditEntry }{c.outbox.entries}); err != nil {
 		c.options.Logger.Error("unsubmitted audit entries are only in memory", "error", err)
 	}
 }
 
+func (c *Client) saveOutboxIfChanged() {
+	defer c.outbox.acquireLock()()
+	if c.outbox.isUnsaved {
+		c.saveOutbox()
+	}
+}
+
 func (c *Client) auditEvent(event transport.OperatorEvent) {
-	outbox := &c.outbox
-	defer outbox.acquireLock()()
-	if event.IsRepetitive && outbox.isRepetition(event) {
+	defer c.outbox.acquireLock()()
+	entry := control.AuditEntry{
+		Actor: control.NewOperatorActor(event.Caller), Action: event.Action, Arguments: event.Arguments, Outcome: event.Outcome, Reason: event.Reason,
+	}
+	if entry.TruncateText(); event.IsRepetitive && c.outbox.isRedundant(entry) {
 		return
 	}
-	entry := control.AuditEntry{
-		ID: rand.Text(), Time: c.correctTime(c.now()).UTC(), Actor: control.NewOperatorActor(event.Caller), Node: c.self,
-		Action: event.Action, Arguments: event.Arguments, Outcome: event.Outcome, Reason: event.Reason,
-	}
-	entry.TruncateText()
 	c.options.Logger.Info("operator request", "operator", entry.Operator, "certificate_serial", entry.Serial, "address", entry.Address,
 		"action", entry.Action, "arguments", entry.Arguments, "outcome", entry.Outcome, "reason", entry.Reason)
-	if outbox.entries = append(outbox.entries, entry); len(outbox.entries) > maxOutboxLength {
-		evicted := max(0, slices.IndexFunc(outbox.entries, func(e control.AuditEntry) bool { return e.Outcome == transport.OutcomeRefused }))
+	c.appendToOutbox(entry)
+	c.saveOutbox()
+}
+
+// AuditUserFailure records an S3 user's request that has failed. It sets the ID, Time and Node of entry.
+// It does not write to the disk, so that users cannot delay the entry of an operator's command.
+func (c *Client) AuditUserFailure(entry control.AuditEntry) {
+	defer c.outbox.acquireLock()()
+	if entry.TruncateText(); !c.outbox.isRedundant(entry) {
+		c.appendToOutbox(entry)
+	}
+}
+
+// appendToOutbox requires the lock.
+func (c *Client) appendToOutbox(entry control.AuditEntry) {
+	outbox := &c.outbox
+	entry.ID, entry.Time, entry.Node = rand.Text(), c.correctTime(c.now()).UTC(), c.self
+	if outbox.entries, outbox.isUnsaved = append(outbox.entries, entry), true; len(outbox.entries) > maxOutboxLength {
+		evicted := outbox.selectEvictedIndex()
 		outbox.entries = slices.Delete(outbox.entries, evicted, evicted+1)
 	}
-	c.saveOutbox()
 	wait.Notify(outbox.onAppend)
 }
 
@@ -116,6 +153,7 @@ func (c *Client) submitAuditEntries(ctx context.Context) {
 			case <-ctx.Done():
 			}
 		} else if !c.submitAuditBatch(ctx, entries[:min(len(entries), auditBatchLength)]) {
+			c.saveOutboxIfChanged()
 			_ = wait.Sleep(ctx, auditRetryInterval)
 		}
 	}

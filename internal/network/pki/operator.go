@@ -52,8 +52,12 @@ type OperatorIdentity struct {
 	Name      string    `json:"name"`
 	Role      Role      `json:"role"`
 	Serial    string    `json:"serial"`
+	IssuedAt  time.Time `json:"issued_at"`
 	ExpiresAt time.Time `json:"expires_at"`
 }
+
+// HasSameSerial reports whether o and other describe one certificate.
+func (o OperatorIdentity) HasSameSerial(other OperatorIdentity) bool { return o.Serial == other.Serial }
 
 // ParseOperator returns the identity in certificate, or nil if that is not an operator's.
 func ParseOperator(certificate *x509.Certificate) *OperatorIdentity {
@@ -64,7 +68,10 @@ func ParseOperator(certificate *x509.Certificate) *OperatorIdentity {
 	} else if name != Operator {
 		return nil
 	}
-	return &OperatorIdentity{Name: name, Role: role, Serial: fmt.Sprintf("%040x", certificate.SerialNumber), ExpiresAt: certificate.NotAfter}
+	return &OperatorIdentity{
+		Name: name, Role: role, Serial: fmt.Sprintf("%040x", certificate.SerialNumber),
+		IssuedAt: certificate.NotBefore.Add(backdating), ExpiresAt: certificate.NotAfter,
+	}
 }
 
 // Revocation covers either every past and future certificate of one name, or the certificate with one serial number. Neither depends on a clock.

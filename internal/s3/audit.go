@@ -1,13 +1,11 @@
 package s3
 
 import (
-	"errors"
 	"fmt"
 
 	"github.com/valyala/fasthttp"
 
 	"github.com/epochstore/epochstore/internal/control"
-	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/network/transport"
 )
 
@@ -27,9 +25,8 @@ func (r *request) makeActor() control.Actor {
 }
 
 // auditFailure follows sendError, and records an authenticated request that has failed to change a bucket.
-// It omits the refusal of a standby, which only sends the client to the primary.
-func (r *request) auditFailure(err error) {
-	if r.identity.User == "" || !r.operation.changesBucket() || errors.Is(err, gateway.ErrNotPrimary) || errors.Is(err, control.ErrNotPrimary) {
+func (r *request) auditFailure() {
+	if r.identity.User == "" || !r.operation.changesBucket() {
 		return
 	}
 	outcome := transport.OutcomeRefused

@@ -16,7 +16,7 @@ func (r *request) authorizeBucket() (err error) {
 		return errAccessDenied
 	}
 	if rule == needsUser {
-		return r.authorizeWithoutBucket()
+		return r.authorizeWithoutBucket(r.operation.action)
 	}
 	if r.bucket, err = r.server.gateway.ResolveBucket(r.server.ctx, r.bucketName); err != nil {
 		return err

@@ -39,11 +39,15 @@ func createBucket(r *request) error {
 	if err != nil {
 		return err
 	}
+	hasObjectLock := strings.EqualFold(r.Headers.Get(bucketLockHeader), "true")
+	creation := control.CreateBucket{Name: r.bucketName, Owner: r.identity.User, Grants: grants, Ownership: ownership, Tags: tags, HasObjectLock: hasObjectLock}
+	if err := r.authorizeInitialSettings(&creation); err != nil {
+		return err
+	}
 	if err := r.server.gateway.CheckWritable(r.server.ctx); err != nil {
 		return err
 	}
-	hasObjectLock := strings.EqualFold(r.Headers.Get(bucketLockHeader), "true")
-	if err := r.submitCreation(control.CreateBucket{Name: r.bucketName, Owner: r.identity.User, Grants: grants, Ownership: ownership, Tags: tags, HasObjectLock: hasObjectLock}); err != nil {
+	if err := r.submitCreation(creation); err != nil {
 		return err
 	}
 	r.addHeader("Location", "/"+r.bucketName)

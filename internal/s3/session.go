@@ -136,9 +136,26 @@ func (r *request) isAllowedBySession(bucket gateway.Bucket, needed access) bool 
 }
 
 // authorizeWithoutBucket requires an action that concerns no existing bucket. Only a session policy can refuse it.
-func (r *request) authorizeWithoutBucket() error {
-	if !r.isAllowedBySession(gateway.Bucket{Bucket: &control.Bucket{Name: r.bucketName}}, r.makeAccess()) {
+func (r *request) authorizeWithoutBucket(action policy.Action) error {
+	needed := r.makeAccess()
+	if needed.action = action; !r.isAllowedBySession(gateway.Bucket{Bucket: &control.Bucket{Name: r.bucketName}}, needed) {
 		return errAccessDenied
+	}
+	return nil
+}
+
+// authorizeInitialSettings requires, for each setting of a new bucket, the action that would set it afterwards.
+func (r *request) authorizeInitialSettings(creation *control.CreateBucket) error {
+	for action, isNeeded := range map[policy.Action]bool{
+		policy.PutBucketACL:                     hasOtherGrantee(creation.Grants, creation.Owner),
+		policy.PutBucketOwnershipControls:       creation.Ownership != "",
+		policy.PutBucketTagging:                 len(creation.Tags) > 0,
+		policy.PutBucketVersioning:              creation.HasObjectLock,
+		policy.PutBucketObjectLockConfiguration: creation.HasObjectLock,
+	} {
+		if isNeeded && r.authorizeWithoutBucket(action) != nil {
+			return errAccessDenied
+		}
 	}
 	return nil
 }

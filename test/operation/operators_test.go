@@ -136,6 +136,13 @@ func TestFailedBucketChangesAreAuditedUpToALimitForEachUser(t *testing.T) {
 	if counts["PutObject"] > 0 || counts["PutBucketVersioning"] > 2 || counts["DeleteBucket"] < 19 || counts["DeleteBucket"] > 40 {
 		t.Errorf("the entries of user ann are %v, expected none for an object, one for equal requests, and 20 in each window", counts)
 	}
+
+	cluster.StopCluster(b)
+	cluster.KillNode(topology.NewNodeID(witness, 0))
+	if err := root.MakeBucket(t.Context(), "videos", minio.MakeBucketOptions{}); err == nil {
+		t.Error("CreateBucket succeeded without a quorum")
+	}
+	waitForAuditEntries(cluster, reader, "root failed CreateBucket")
 }
 
 func TestStatusAnnouncesTheExpiryOfAnOperatorCertificate(t *testing.T) {

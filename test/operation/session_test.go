@@ -12,6 +12,7 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/signer"
 
 	"github.com/epochstore/epochstore/internal/testutil/testcluster"
 	"github.com/epochstore/epochstore/internal/tools/devcluster"
@@ -77,6 +78,38 @@ func TestSessionHasTheRightsOfItsPolicyUntilItsParentKeyIsRevoked(t *testing.T) 
 		cluster.WaitUntil("cluster "+site.String()+" refuses the session", func() bool {
 			return minio.ToErrorResponse(uploadText(t, connect(site), "photos", "ann/cat")).Code == "InvalidAccessKeyId"
 		})
+	}
+}
+
+func TestSessionCreatesABucketOnlyWithSettingsThatItMayChange(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, devcluster.Options{})
+	key, endpoint := runJSONCommand[issuedKey](cluster, "user", "create", "ann"), cluster.GetEndpoints(a)[0]
+	createBucket := func(actions, name, header, value string) int {
+		session, err := assumeRole(endpoint, credentials.Value{AccessKeyID: key.ID, SecretAccessKey: key.Secret}, `{"Statement":{"Effect":"Allow","Action":[`+actions+`],"Resource":"*"}}`)
+		cluster.RequireNoError(err)
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, endpoint+"/"+name, nil)
+		cluster.RequireNoError(err)
+		request.Header = http.Header{header: {value}, "X-Amz-Content-Sha256": {"UNSIGNED-PAYLOAD"}}
+		response, err := cluster.NewTransport().RoundTrip(signer.SignV4(*request, session.AccessKeyID, session.SecretAccessKey, session.SessionToken, "us-east-1"))
+		cluster.RequireNoError(err)
+		defer response.Body.Close()
+		return response.StatusCode
+	}
+	for name, test := range map[string]struct{ header, value, actions string }{
+		"public": {"X-Amz-Acl", "public-read-write", `"s3:PutBucketAcl"`},
+		"owned":  {"X-Amz-Object-Ownership", "ObjectWriter", `"s3:PutBucketOwnershipControls"`},
+		"locked": {"X-Amz-Bucket-Object-Lock-Enabled", "true", `"s3:PutBucketVersioning","s3:PutBucketObjectLockConfiguration"`},
+	} {
+		if status := createBucket(`"s3:CreateBucket"`, name, test.header, test.value); status != http.StatusForbidden {
+			t.Errorf("CreateBucket with %s returned status %d, expected 403", test.header, status)
+		}
+		if status := createBucket(`"s3:CreateBucket",`+test.actions, name, test.header, test.value); status != http.StatusOK {
+			t.Errorf("CreateBucket with %s and %s returned status %d, expected 200", test.header, test.actions, status)
+		}
+	}
+	if status := createBucket(`"s3:CreateBucket"`, "private", "X-Amz-Acl", "private"); status != http.StatusOK {
+		t.Errorf("CreateBucket with a private ACL returned status %d, expected 200", status)
 	}
 }
 

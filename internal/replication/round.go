@@ -197,7 +197,10 @@ func (r *round) makeFilter(current pass, onTaken func(*shard.DirtyEntry)) shard.
 		return shard.DirtyFilter{SelectsEntry: isUntaken, OnSkip: onTaken}
 	}
 	filter := shard.DirtyFilter{SelectsEntry: func(entry *shard.DirtyEntry) bool { return entry.IsCorrection() && isUntaken(entry) }, GroupsUnits: true}
-	if current == passRecords {
+	if isCorrection := filter.SelectsEntry; current == passRecords {
+		filter.SelectsEntry = func(entry *shard.DirtyEntry) bool {
+			return isCorrection(entry) && !entry.AddsVersionOfSize(maxAttachedBodySize)
+		}
 		filter.SelectsRecord = func(entry *shard.DirtyEntry, record *object.Record) bool {
 			return record.Content.Deleted || record.Content.Size == 0 || !isBodyAttached(entry, record)
 		}

@@ -49,6 +49,11 @@ const (
 // IsCorrection reports whether the peer may show a state that the entry's changes replace.
 func (e *DirtyEntry) IsCorrection() bool { return !e.IsNew && e.GetEpoch() != 0 }
 
+// AddsVersionOfSize reports true if the entry stands for the upload of a named version with a body of 1 to maxSize bytes, unless a later change has removed it.
+func (e *DirtyEntry) AddsVersionOfSize(maxSize int64) bool {
+	return e.Key.IsVersion() && e.Content == ContentPut && e.Size > 0 && e.Size <= maxSize
+}
+
 // sizeTolerance is the change in an object's size below which its unclaimed
 // entry is not rewritten. Size only feeds the backlog's byte count.
 const sizeTolerance = 64 << 10

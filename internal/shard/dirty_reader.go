@@ -70,6 +70,8 @@ type readAheadRow struct {
 	exists, isOversized, needsUnit bool
 	covering                       object.Version // The result of findCoveringVersion.
 	siblings                       siblingBound
+	firstIndex                     int  // Of the first row of its unit in the lookup. It is the row's own unless needsUnit.
+	hasGroup                       bool // It is the first of several rows of its unit.
 }
 
 // DirtyObject is a dirty entry with its object.
@@ -212,7 +214,11 @@ func (r *DirtyReader) lookUpEntries(from uint64, length int) dirtyLookup {
 			return dirtyLookup{err: err}
 		}
 	}
-	err = r.shard.table.Load().GetMany(rowKeys, func(index int, row rowstore.Row) {
+	getRows := r.shard.table.Load().GetMany
+	if isRereadInUnit(rows) {
+		getRows = r.shard.table.Load().GetAndCacheMany
+	}
+	err = getRows(rowKeys, func(index int, row rowstore.Row) {
 		if rows[index].isOversized = len(row.Value) > maxReadAheadValueSize; !rows[index].isOversized {
 			rows[index].Row, rows[index].exists = rowstore.Row{Value: bytes.Clone(row.Value), Body: row.Body}, true
 		}
@@ -225,6 +231,17 @@ func (r *DirtyReader) lookUpEntries(from uint64, length int) dirtyLookup {
 		lookup.groupByObject()
 	}
 	return lookup
+}
+
+// isRereadInUnit reports whether most of rows are versions or key edits of existing objects, which AppendUnit usually reads again.
+func isRereadInUnit(rows []readAheadRow) bool {
+	count := 0
+	for index := range rows {
+		if entry := rows[index].entry; !entry.IsNew && !entry.Key.IsObject() {
+			count++
+		}
+	}
+	return 2*count > len(rows)
 }
 
 // listEntries returns the entries of a lookup, and the indexes of those that the filter selects.
@@ -248,7 +265,7 @@ func (r *DirtyReader) listEntries(start uint64, length int) (entries []DirtyEntr
 	return entries, selected, nil
 }
 
-// markUnits sets needsUnit and siblings of rows, which have been read.
+// markUnits sets needsUnit, the groups and the siblings of rows, which have been read.
 func (r *DirtyReader) markUnits(rows []readAheadRow) (err error) {
 	needsUnit := map[object.BucketID]bool{} // The ID includes the namespace.
 	for index := range rows {
@@ -260,5 +277,6 @@ func (r *DirtyReader) markUnits(rows []readAheadRow) (err error) {
 		}
 		rows[index].needsUnit = needsUnit[key.Bucket]
 	}
+	findGroups(rows)
 	return r.shard.boundSiblings(rows)
 }

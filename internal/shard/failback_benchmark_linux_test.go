@@ -246,7 +246,7 @@ func (s *testSite) shipRound(peer *testSite, shardIndex int, label string, cost 
 	for _, filter := range filters {
 		wasTaken := slices.Clone(isTaken)
 		filter.SelectsEntry = func(entry *DirtyEntry) bool {
-			return !wasTaken[entry.Position-head] && (entry.IsCorrection() || !filter.GroupsUnits)
+			return !wasTaken[entry.Position-head] && (entry.IsCorrection() || !filter.GroupsUnits) && (filter.SelectsRecord == nil || !entry.AddsVersionOfSize(8<<10))
 		}
 		s.shipPass(peer, shardIndex, filter, label, cost, func(objects []DirtyObject) {
 			for _, dirty := range objects {

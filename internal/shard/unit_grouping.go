@@ -11,24 +11,35 @@ import (
 // Each version of a hot key has its own dirty entry, and each batch with one of them carries the key's unit. In the
 // order of the dirty list that is nearly every batch, and both clusters would read the key's rows and key edits for each.
 
-// groupByObject moves the records of each unit in l.rows to its first, with the versions in descending order.
-// If that changes the order, the entries without a row are dropped, and GetPosition stays until all rows are read.
-func (l *dirtyLookup) groupByObject() {
-	type groupedRow struct{ index, firstIndex int }
-	order, firstIndexes, hasGroup := make([]groupedRow, len(l.rows)), map[object.Key]int{}, false
-	for index := range l.rows {
-		if order[index] = (groupedRow{index, index}); !l.rows[index].needsUnit {
+// findGroups sets firstIndex and hasGroup of rows, which have their needsUnit.
+func findGroups(rows []readAheadRow) {
+	var firstIndexes map[object.Key]int
+	for index := range rows {
+		if rows[index].firstIndex = index; !rows[index].needsUnit {
 			continue
 		}
-		key := l.rows[index].entry.Key.GetObjectKey()
+		if firstIndexes == nil {
+			firstIndexes = make(map[object.Key]int, len(rows)-index)
+		}
+		key := rows[index].entry.Key.GetObjectKey()
 		if first, found := firstIndexes[key]; found {
-			order[index].firstIndex, hasGroup = first, true
+			rows[index].firstIndex, rows[first].hasGroup = first, true
 		} else {
 			firstIndexes[key] = index
 		}
 	}
-	if !hasGroup {
+}
+
+// groupByObject moves the records of each unit in l.rows to its first, with the versions in descending order.
+// If that changes the order, the entries without a row are dropped, and GetPosition stays until all rows are read.
+func (l *dirtyLookup) groupByObject() {
+	if !slices.ContainsFunc(l.rows, func(row readAheadRow) bool { return row.hasGroup }) {
 		return
+	}
+	type groupedRow struct{ index, firstIndex int }
+	order := make([]groupedRow, len(l.rows))
+	for index := range l.rows {
+		order[index] = groupedRow{index, l.rows[index].firstIndex}
 	}
 	slices.SortFunc(order, func(x, y groupedRow) int {
 		if x.firstIndex != y.firstIndex {

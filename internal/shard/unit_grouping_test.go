@@ -42,8 +42,14 @@ func TestRecordIsItsWholeUnitOnlyWithoutUnshippedSiblings(t *testing.T) {
 		replica := newTestReplica(t, topology.ClusterA)
 		addSibling(replica)
 		sibling, due := replica.getStatus().Version, replica.putVersion(testKey, "")
+		isDue := func(entry *DirtyEntry) bool { return entry.Key == due }
 		objects := require.Value(replica.newGroupingReader().Read(10, 1))
-		dirty := objects[slices.IndexFunc(objects, func(dirty DirtyObject) bool { return dirty.Entry.Key == due })]
+		if objects[slices.IndexFunc(objects, func(dirty DirtyObject) bool { return isDue(dirty.Entry) })].IsWholeUnit(sibling.GetPrevious()) {
+			t.Errorf("IsWholeUnit is true in a lookup with the unshipped %s, expected false", name)
+		}
+		reader := replica.newGroupingReader()
+		reader.Filter.SelectsEntry = isDue
+		dirty := require.Value(reader.Read(10, 1))[0]
 		if before, after := dirty.IsWholeUnit(sibling.GetPrevious()), dirty.IsWholeUnit(sibling); before || !after {
 			t.Errorf("IsWholeUnit is %t before the %s has shipped and %t after, expected false and true", before, name, after)
 		}
@@ -66,6 +72,41 @@ func TestUnitEndsAtAHighestVersionThatCarriesItsBody(t *testing.T) {
 		query := UnitQuery{Key: testKey, Offers: []Offer{{Key: versions[0], Record: *record}}, RowLimit: versionCount, AttachedSize: attachedSize}
 		if require.NoError(t, source.AppendUnit(&merge, query)); merge.Units[0] != expected {
 			t.Errorf("the unit with AttachedSize %d is %+v, expected %+v", attachedSize, merge.Units[0], expected)
+		}
+	}
+}
+
+func TestUnitOfAHotKeyReadsNoVersionBeneathItsHeadThatIsNotDue(t *testing.T) {
+	replica := newTestReplica(t, topology.ClusterA)
+	var versions []object.Key
+	for range 2 * maxRecentRowCount {
+		versions = append(versions, replica.putVersion(testKey, "body"))
+	}
+	due, head := versions[1], versions[len(versions)-1]
+	query := UnitQuery{Key: testKey, Offers: []Offer{{Key: due, Record: *require.Value(replica.GetRecord(due))}}, RowLimit: len(versions), AttachedSize: 4}
+	var merge Merge
+	replica.limitReadableVersions([]object.Key{due, head}, func() {
+		source, release, err := replica.OpenUnitSource()
+		require.NoError(t, err)
+		defer release()
+		require.NoError(t, source.AppendUnit(&merge, query))
+	})
+	if expected := (Unit{End: 2, Floor: head}); merge.Units[0] != expected || merge.Offers[1].Key != head {
+		t.Errorf("the unit is %+v with the offers %+v, expected %+v with the due version and the head", merge.Units[0], merge.Offers, expected)
+	}
+}
+
+func TestOnlyTheEntryOfAVersionWithASmallBodyAddsVersionOfSize(t *testing.T) {
+	replica := newTestReplica(t, topology.ClusterA)
+	expected := replica.putVersion(testKey, "body")
+	replica.putVersion(testKey, "")
+	replica.putVersion(testKey, "larger")
+	replica.removeVersion(replica.putVersion(testKey, "body"), nil)
+	replica.put(makeNamedKey("unversioned"), "body")
+	head, _, tail := replica.GetDirtyRange()
+	for _, entry := range require.Value(replica.ListDirty(head, tail)) {
+		if actual := entry.AddsVersionOfSize(4); actual != (entry.Key == expected) {
+			t.Errorf("AddsVersionOfSize(4) is %t for %+v, expected true only for %q", actual, entry, expected.Name)
 		}
 	}
 }

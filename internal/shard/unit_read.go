@@ -165,6 +165,9 @@ func (r *unitReader) addNamedVersions() (floor object.Key, err error) {
 		if isComplete, err := r.addRecentVersions(highest); isComplete || err != nil {
 			return floor, err
 		}
+		if floor, err = r.addLastHead(highest); floor != (object.Key{}) || err != nil {
+			return floor, err
+		}
 		first = r.Key.MakeVersionKey(highest)
 	}
 	return r.addRange(first, r.Key.MakeVersionKey(object.CurrentVersionID), r.RowLimit)
@@ -190,6 +193,25 @@ func (r *unitReader) addRecentVersions(highest object.VersionID) (isComplete boo
 		}
 	}
 	return true, nil
+}
+
+// addLastHead adds the first version at or beneath highest and returns its key, if the unit may end there and
+// the object has several other rows that the peer may lack. Only an iterator could find those, and each has its own dirty entry.
+func (r *unitReader) addLastHead(highest object.VersionID) (floor object.Key, err error) {
+	if r.AttachedSize == 0 {
+		return floor, nil
+	}
+	rows, err := r.source.openVersionRows(r.Key, highest, object.CurrentVersionID)
+	defer func() { err = errors.Join(err, rows.Close()) }()
+	if err != nil || !rows.summary.latestOfOthers.After(r.Shipped) || !rows.First() {
+		return floor, err
+	}
+	var head recordRow
+	if err := head.load(r.source, decodeRecordKey(rows.Key())); err != nil || !head.Record.IsVisible() || head.Record.Content.Source != nil || !r.mayEndAt(&head.Record) {
+		return floor, err
+	}
+	r.addRecord(head.key, &head.Record)
+	return head.key, nil
 }
 
 func (r *unitReader) isDue(key object.Key) bool {

@@ -38,28 +38,37 @@ func (s *versionSummary) findLatestExcept(key object.Key) object.Version {
 	return latest
 }
 
-// boundSiblings sets the siblings of rows, which have been read and have their needsUnit.
+// boundSiblings sets the siblings of rows, which have been read and have their needsUnit. It leaves them unknown
+// for an object with several of rows, and instead loads what AppendUnit will read of that object into the row cache.
 func (s *Shard) boundSiblings(rows []readAheadRow) (err error) {
 	source := s.getView()
 	if !source.state.hasSummaries() {
 		return nil
 	}
-	var rowKeys [][]byte
+	var rowKeys, cachedKeys [][]byte
 	var rowIndexes []int // Of each of rowKeys.
 	for index := range rows {
 		key, row := rows[index].entry.Key, &rows[index]
-		if !row.needsUnit || !row.exists || !key.IsObjectOrVersion() { // An oversized row is read again later.
+		if !row.needsUnit || row.firstIndex != index {
 			continue
 		}
-		objectKey := key.GetObjectKey()
-		if row.siblings.latest, err = source.findPrefixVersion(objectKey); err != nil {
+		if row.hasGroup {
+			cachedKeys = appendSiblingKeys(cachedKeys, key)
+			continue
+		}
+		if !row.exists || !key.IsObjectOrVersion() { // An oversized row is read again later.
+			continue
+		}
+		if row.siblings.latest, err = source.findPrefixVersion(key.GetObjectKey()); err != nil {
 			return err
 		}
 		row.siblings.isKnown = true
-		rowKeys, rowIndexes = append(rowKeys, makeSummaryKey(objectKey), makeRecordKey(makeKeyEditSentinel(objectKey))), append(rowIndexes, index, index)
-		if key.IsVersion() {
-			rowKeys, rowIndexes = append(rowKeys, makeRecordKey(objectKey)), append(rowIndexes, index)
+		for rowKeys = appendSiblingKeys(rowKeys, key); len(rowIndexes) < len(rowKeys); {
+			rowIndexes = append(rowIndexes, index)
 		}
+	}
+	if err := s.table.Load().Prefetch(cachedKeys); err != nil {
+		return err
 	}
 	var summary versionSummary
 	var null storedRecord
@@ -77,4 +86,13 @@ func (s *Shard) boundSiblings(rows []readAheadRow) (err error) {
 		}
 	})
 	return cmp.Or(readError, err)
+}
+
+// appendSiblingKeys appends the keys of the rows that show whether the object of key has other records.
+func appendSiblingKeys(rowKeys [][]byte, key object.Key) [][]byte {
+	objectKey := key.GetObjectKey()
+	if rowKeys = append(rowKeys, makeSummaryKey(objectKey), makeRecordKey(makeKeyEditSentinel(objectKey))); key != objectKey {
+		rowKeys = append(rowKeys, makeRecordKey(objectKey))
+	}
+	return rowKeys
 }

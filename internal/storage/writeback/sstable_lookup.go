@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"runtime"
 	"slices"
 	"sort"
 
@@ -17,6 +18,7 @@ import (
 type keyLookup struct {
 	key   []byte
 	index int
+	rank  int // Its position in key order.
 	// runIndex is the newest of sstableSet.runs that may have the key.
 	runIndex int
 	block    blockLocation
@@ -31,18 +33,20 @@ type blockLocation struct {
 // visitFlushed calls visit with the flushed version of each key, which is a deletion if there is none, and is undefined
 // for a key of a dropped tree. The entry is valid during the call. pending must be in key order, and is overwritten.
 //
-// Each round locates one block per key from memory, asks the kernel to read them all, and then searches
-// them. So the reads of a round are in flight together, without a thread for each. Only a filter's false positive needs another round.
+// Each round locates one block per key from memory, asks the kernel to read many of them, and then searches
+// those. So the reads are in flight together, without a thread for each. Only a filter's false positive needs another round.
 func (s *Store) visitFlushed(pending []keyLookup, visit func(keyLookup, entry)) (err error) {
 	set := s.sstables.startLookup()
 	if set == nil {
 		return ErrClosed
 	}
 	defer set.lookups.Done()
+	for index := range pending {
+		pending[index].rank = index
+	}
 	for len(pending) > 0 && err == nil {
 		if pending, err = set.locateBlocks(pending, visit); len(pending) > 0 {
-			startBlockReads(pending)
-			pending, err = s.searchBlocks(pending, visit)
+			pending, err = s.readBlocks(pending, visit)
 		}
 	}
 	if pebble.IsCorruptionError(err) {
@@ -52,41 +56,69 @@ func (s *Store) visitFlushed(pending []keyLookup, visit func(keyLookup, entry)) 
 }
 
 // locateBlocks visits the keys that no further sstable may have. It returns the others, and those of one block are adjacent.
+// It probes one run for all keys before the next, so that the run's filter stays in the processor's cache.
 func (s *sstableSet) locateBlocks(pending []keyLookup, visit func(keyLookup, entry)) ([]keyLookup, error) {
+	for runIndex := range s.runs {
+		for index := range pending {
+			if lookup := &pending[index]; lookup.runIndex == runIndex {
+				if _, err := s.probeRun(lookup, (*sstableReader).loadBlockIndex); err != nil {
+					return nil, err
+				}
+			}
+			if (index+1)%sortStepLength == 0 {
+				runtime.Gosched()
+			}
+		}
+	}
 	located := pending[:0]
 	for _, lookup := range pending {
-		switch found, err := s.locateBlock(&lookup, (*sstableReader).loadBlockIndex); {
-		case err != nil:
-			return nil, err
-		case found:
+		if lookup.runIndex < len(s.runs) {
 			located = append(located, lookup)
-		default:
+		} else {
 			visit(lookup, entry{isDeletion: true})
 		}
 	}
-	slices.SortStableFunc(located, func(a, b keyLookup) int { return cmp.Compare(a.runIndex, b.runIndex) })
+	slices.SortFunc(located, func(a, b keyLookup) int {
+		return cmp.Or(cmp.Compare(a.runIndex, b.runIndex), cmp.Compare(a.rank, b.rank))
+	})
 	return located, nil
 }
 
-// locateBlock advances lookup to the next block that may have its key.
-func (s *sstableSet) locateBlock(lookup *keyLookup, getIndex func(*sstableReader) (*blockIndex, error)) (found bool, err error) {
-	for ; lookup.runIndex < len(s.runs); lookup.runIndex++ {
-		run := s.runs[lookup.runIndex]
-		// An upper bound can be exclusive, and then equals the next sstable's lower bound.
-		table := &run[sort.Search(len(run)-1, func(index int) bool { return bytes.Compare(run[index+1].smallest, lookup.key) > 0 })]
-		if !table.mayContain(lookup.key) {
-			continue
-		}
+// probeRun sets the block of lookup if its run may have its key, and otherwise advances it to the next run.
+// It reports false in the latter case. If getIndex returns nil, the block is zero.
+func (s *sstableSet) probeRun(lookup *keyLookup, getIndex func(*sstableReader) (*blockIndex, error)) (mayContain bool, err error) {
+	run := s.runs[lookup.runIndex]
+	// An upper bound can be exclusive, and then equals the next sstable's lower bound.
+	table := &run[sort.Search(len(run)-1, func(index int) bool { return bytes.Compare(run[index+1].smallest, lookup.key) > 0 })]
+	if table.mayContain(lookup.key) {
 		blocks, err := getIndex(table)
 		if blocks == nil {
-			return false, err
+			lookup.block = blockLocation{}
+			return true, err
 		}
 		if handle, found := blocks.findBlock(lookup.key); found {
 			lookup.block = blockLocation{table: table, handle: handle}
 			return true, nil
 		}
 	}
+	lookup.runIndex++
 	return false, nil
+}
+
+// readBlocks is searchBlocks with the reads of up to readStepLength keys in flight.
+func (s *Store) readBlocks(located []keyLookup, visit func(keyLookup, entry)) (absent []keyLookup, _ error) {
+	absent = located[:0]
+	for step := range slices.Chunk(located, readStepLength) {
+		startBlockReads(step)
+		remaining, err := s.searchBlocks(step, visit)
+		if err != nil {
+			return nil, err
+		}
+		if absent = append(absent, remaining...); len(located) > readStepLength {
+			runtime.Gosched()
+		}
+	}
+	return absent, nil
 }
 
 // startBlockReads starts to load the blocks of located into the page cache, except the first, which is read next.
@@ -109,7 +141,10 @@ func (s *Store) startRead(key []byte) {
 		defer set.lookups.Done()
 		lookup := keyLookup{key: key}
 		getLoadedBlockIndex := func(table *sstableReader) (*blockIndex, error) { return table.blockIndex.Load(), nil }
-		if found, _ := set.locateBlock(&lookup, getLoadedBlockIndex); found {
+		for mayContain := false; !mayContain && lookup.runIndex < len(set.runs); {
+			mayContain, _ = set.probeRun(&lookup, getLoadedBlockIndex)
+		}
+		if lookup.block.table != nil {
 			lookup.block.startRead()
 		}
 	}

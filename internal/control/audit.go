@@ -20,6 +20,9 @@ const (
 	maxAuditTextSize   = 512
 )
 
+// AuditOutboxFileName names the file, beside those of a ConfigurationStore, with the entries that a node has yet to submit.
+const AuditOutboxFileName = "audit-outbox.json"
+
 // auditClass separates the entries so that neither S3 users nor refused requests can evict the commands of operators.
 type auditClass string
 

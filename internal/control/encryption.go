@@ -30,7 +30,7 @@ func (s *ConfigurationStore) RewriteOutdatedFiles() error {
 	names, err := s.fileSystem.List(s.directory)
 	slices.Sort(names) // A temporary file follows the file whose rewrite replaces it.
 	for _, name := range names {
-		isOwnFile := slices.ContainsFunc([]string{configurationFileName, successorFileName, recoveryFileName, catalogFilePrefix}, func(prefix string) bool {
+		isOwnFile := slices.ContainsFunc([]string{configurationFileName, successorFileName, recoveryFileName, catalogFilePrefix, AuditOutboxFileName}, func(prefix string) bool {
 			return strings.HasPrefix(name, prefix)
 		})
 		if isOwnFile {

@@ -103,6 +103,9 @@ func TestStartWithAWrongKeyChangesNoFile(t *testing.T) {
 
 func TestBacklogFromBeforeARotationDrains(t *testing.T) {
 	f := startFixture(t, 0)
+	for _, site := range []string{"a", "b"} {
+		f.RunCommand("allow-stale-reads", site) // Each node then has an audit outbox under the old key.
+	}
 	f.stopWithUnshippedObjects()
 	f.FailOver(topology.ClusterB)
 	for _, site := range []string{"a", "b"} {

@@ -25,10 +25,9 @@ import (
 const methodReadAuditLog transport.Method = 280
 
 const (
-	auditOutboxFileName = "audit-outbox.json"
-	maxOutboxLength     = 1000
-	auditBatchLength    = 64
-	auditRetryInterval  = time.Second
+	maxOutboxLength    = 1000
+	auditBatchLength   = 64
+	auditRetryInterval = time.Second
 	// repetitionWindow is the time during which equal repetitive events share an entry.
 	repetitionWindow = time.Minute
 	// maxUserEntriesPerWindow bounds the control commands that one user's failed requests cause on a node.
@@ -81,7 +80,7 @@ func (o *auditOutbox) selectEvictedIndex() int {
 }
 
 func (c *Client) getOutboxPath() string {
-	return c.options.FS.PathJoin(c.options.Directory, auditOutboxFileName)
+	return c.options.FS.PathJoin(c.options.Directory, control.AuditOutboxFileName)
 }
 
 func (c *Client) openOutbox() {

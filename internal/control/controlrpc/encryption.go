@@ -14,8 +14,9 @@ func (c *Client) checkMasterKey(configuration *control.Configuration) error {
 	return nil
 }
 
-// RewriteOutdatedFiles is control.ConfigurationStore.RewriteOutdatedFiles. It does not wait for free space.
+// RewriteOutdatedFiles is control.ConfigurationStore.RewriteOutdatedFiles, and includes the audit outbox. It does not wait for free space.
 func (c *Client) RewriteOutdatedFiles() error {
 	defer c.lockAdoption()()
+	defer c.outbox.acquireLock()()
 	return control.NewConfigurationStore(c.options.FS, c.options.Directory).RewriteOutdatedFiles()
 }

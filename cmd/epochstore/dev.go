@@ -180,9 +180,10 @@ func requireArgumentsBeforeFlags(count int) cobra.PositionalArgs {
 // node get a network and a clock that obey the fault table.
 func newDevNodeCommand(directory *string) *cobra.Command {
 	return &cobra.Command{
-		Use:    "node NAME",
-		Hidden: true,
-		Args:   cobra.ExactArgs(1),
+		Use:         "node NAME",
+		Annotations: map[string]string{annotationRunsNode: "true"},
+		Hidden:      true,
+		Args:        cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			id, err := topology.ParseNodeID(arguments[0])
 			if err != nil {

@@ -38,7 +38,7 @@ func newWitnessCommand() *cobra.Command {
 
 // newProcessCommand returns a command that runs the node named by --node, which must be at one of sites.
 func newProcessCommand(name, description, defaultNode string, sites ...topology.Site) *cobra.Command {
-	command := &cobra.Command{Use: name, Short: description, Args: cobra.NoArgs}
+	command := &cobra.Command{Use: name, Short: description, Args: cobra.NoArgs, Annotations: map[string]string{annotationRunsNode: "true"}}
 	loadConfig := addConfigFlag(command)
 	nodeName := command.Flags().String("node", defaultNode, "`name` of this node in the configuration")
 	isDiskRestored := command.Flags().Bool("restored", false, "the data directory is a snapshot of a volume, a file system or a virtual machine; pass it at the first start on that snapshot")

@@ -78,6 +78,7 @@ func (d *deployment) restartWithPowerLosses(random *rand.Rand, changeKeys func()
 	}
 	changeKeys()
 	var machines sync.WaitGroup
+	var powerLossCount atomic.Int32
 	for _, m := range d.machines {
 		random := rand.New(rand.NewPCG(random.Uint64(), 0))
 		machines.Go(func() {
@@ -89,6 +90,7 @@ func (d *deployment) restartWithPowerLosses(random *rand.Rand, changeKeys func()
 				m.start()
 				select {
 				case <-m.process.crashed:
+					powerLossCount.Add(1)
 				case <-time.After(5 * time.Second):
 				}
 				m.stop(50)
@@ -98,6 +100,9 @@ func (d *deployment) restartWithPowerLosses(random *rand.Rand, changeKeys func()
 		})
 	}
 	machines.Wait()
+	if count := int(powerLossCount.Load()); count < 2*len(d.machines) {
+		d.t.Errorf("%d power losses interrupted a file operation, expected at least two for each of %d machines", count, len(d.machines))
+	}
 }
 
 func TestSeededPowerLossesDuringAConversionAndARotation(t *testing.T) {
@@ -112,6 +117,10 @@ func TestSeededPowerLossesDuringAConversionAndARotation(t *testing.T) {
 			f.live, f.traces["the body of "+name] = append(f.live, added), added.body[:32]
 			f.traceObject(added, true)
 		}
+		addTracedObject("packed-before-the-conversion")
+		delete(f.traces, "the body of packed-before-the-conversion")
+		require.NoError(t, d.waitUntilReplicated())
+		f.runCompact() // It fills the lowest level of the index, and leaves an audit outbox.
 		stopClients := startClients(driver, random)
 		time.Sleep(2 * time.Second)
 		addTracedObject("from-before-the-conversion")

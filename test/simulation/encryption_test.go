@@ -36,14 +36,16 @@ func (d *deployment) waitUntilEncrypted() {
 	}))
 }
 
-// findPlaintext returns the files that hold one of traces without decryption, and would survive a power loss.
+// findPlaintext returns the files that hold one of traces without decryption, now or after a power loss.
 func (d *deployment) findPlaintext(traces map[string][]byte) map[string][]string {
 	paths := map[string][]string{}
 	for _, m := range d.machines {
-		files := require.Value(disksearch.ReadFiles(m.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: m.crashRandom}), "/"))
-		for description, data := range traces {
-			if found := files.FindPaths(data); len(found) > 0 {
-				paths[description] = append(paths[description], found...)
+		for _, disk := range []vfs.FS{m.disk, m.disk.CrashClone(vfs.CrashCloneCfg{})} {
+			files := require.Value(disksearch.ReadFiles(disk, "/"))
+			for description, data := range traces {
+				if found := files.FindPaths(data); len(found) > 0 {
+					paths[description] = append(paths[description], found...)
+				}
 			}
 		}
 	}

@@ -53,6 +53,7 @@ func TestPreviousReleaseIsEncryptedUnderLoad(t *testing.T) {
 	encrypted := require.Value(config.Load(file.Path))
 	require.NoError(t, file.Save())
 	u.replaceBinaries(previous, "b1")
+	u.installBinary(current)
 	require.NoError(t, encrypted.Save())
 	u.replaceBinaries(current, "b1", "witness0")
 

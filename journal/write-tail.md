@@ -20,7 +20,7 @@ Milliseconds at the leader, through the follower that the commit waited for. Eac
 | The follower's log | 14 | 3 | 12 | 3 |
 | The Raft loops and the leader's own log | 1 | 18 | 7 | 5 |
 | Apply, and the wait for it | 1 | **157** | 10 | 10 |
-| Share of these writes at the noisiest leader | 47% | 83% | 34% | **100%** |
+| Share of these writes at one leader | 47% | 83% | 34% | **100%** |
 
 - **The limit of three entries in flight doubled every stall.** A command that arrived during one waited for its end, and then for a round trip of its own.
 - **The first 2 s were the corrections without a body.** They arrived as ingest, at 22 MB/s a leader, and passed every limit on elastic work.
@@ -42,10 +42,13 @@ in the first one's baseline all nodes were within 1.3 times the median, and in t
 
 | Defect | Change |
 |---|---|
-| Without any drain, the slowdown's p90 was 2.3 to 4.3 on seven of ten nodes, because one stall raised it | The median of five intervals, and a linear function in place of an exponential one |
+| Without any drain, the slowdown's p90 was 2.3 to 4.3 on seven of ten nodes, because one stall raised it | The mean of ten intervals without the worst two, and a linear function in place of an exponential one |
 | A leader slowed its own work for a noisy follower | It takes its fastest follower's latency |
 | A follower did not know that it delayed commits, and one that led nothing never yielded | Its leaders tell it, unless it is excluded |
 | Fragments in the network slowed the merging of records, which no other node can take over | Merges follow only the apply stage and the wait for a processor |
+
+The median of five intervals was tried first. A slowed disk then ran an operation in fewer than half of the intervals, so the slowdown kept falling back to 1.
+On shared disks of 30 MB/s, write p99 during a node's removal rose from 34 to 78 and 105 ms, and the removal did not end in 50 and 90 s. With the mean, each node's slowdown stays between 3.4 and 5.4 while it writes.
 
 **The exclusion of late followers stays as it is.** The recorded acknowledgements were replayed under other rules:
 

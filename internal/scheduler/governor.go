@@ -13,12 +13,11 @@ const (
 	// An added latency counts in multiples of the baseline, or of minReferenceLatency if that is longer.
 	minReferenceLatency = 5 * time.Millisecond
 	maxSlowdown         = 32
-	// The median of filterIntervalCount intervals stands for the latency, so that a stall of the machine has no effect.
-	filterIntervalCount = 5
+	// The latency is the mean of filterIntervalCount intervals without the ignoredIntervalCount worst, so that a stall of the machine has
+	// no effect. A median would also ignore a slowed disk's operations, which are up to maxElasticPause apart.
+	filterIntervalCount, ignoredIntervalCount = 10, 2
 	// maxIdleIntervalCount intervals without a sample leave the latency unchanged, because a stalled operation yields none.
 	maxIdleIntervalCount = 10
-	// The slowdown follows a higher latency over about riseIntervalCount intervals, and a lower one over fallIntervalCount.
-	riseIntervalCount, fallIntervalCount = 3, 5
 	// A delay that remains above lastingSlowdown has another cause. The latency that counts as normal then rises above
 	// the baseline, by a factor of two in 3.5 s. Below lastingSlowdown it returns four times as slowly.
 	lastingSlowdown              = 4
@@ -132,17 +131,13 @@ func (g *governor) endInterval(gain float64, extraLatency time.Duration, hasExtr
 	} else if g.idleIntervalCount++; g.idleIntervalCount > maxIdleIntervalCount {
 		g.recentLatencies = nil
 	}
-	slowdown, excess := g.getSlowdown(), max(g.getFilteredLatencyLocked()-g.getNormalLatencyLocked(), 0)
-	if slowdown > lastingSlowdown && excess > 0 {
+	excess := max(g.getFilteredLatencyLocked()-g.getNormalLatencyLocked(), 0)
+	if g.getSlowdown() > lastingSlowdown && excess > 0 {
 		g.tolerance += toleranceRise
 	} else {
 		g.tolerance = max(g.tolerance-toleranceFall, 0)
 	}
-	if target := 1 + gain*float64(excess)/float64(max(g.getNormalLatencyLocked(), minReferenceLatency)); target > slowdown {
-		slowdown += (target - slowdown) / riseIntervalCount
-	} else {
-		slowdown += (target - slowdown) / fallIntervalCount
-	}
+	slowdown := 1 + gain*float64(excess)/float64(max(g.getNormalLatencyLocked(), minReferenceLatency))
 	g.slowdown.Store(math.Float64bits(min(slowdown, maxSlowdown)))
 	g.samples, g.elasticCost = LatencySamples{}, 0
 }
@@ -151,17 +146,19 @@ func (g *governor) endInterval(gain float64, extraLatency time.Duration, hasExtr
 func (g *governor) addLatencyLocked(latency time.Duration) {
 	g.recentLatencies, g.idleIntervalCount = append(g.recentLatencies[max(len(g.recentLatencies)+1-filterIntervalCount, 0):], latency), 0
 	hasElasticWork := g.elasticCost >= maxBaselineCost || g.getSlowdown() > lastingSlowdown
-	if !hasElasticWork || g.getFilteredLatencyLocked() < g.baseline.value || g.baseline.sampleCount < minBaselineSampleCount {
-		g.baseline.addSample(latency)
+	if filtered := g.getFilteredLatencyLocked(); !hasElasticWork || filtered < g.baseline.value || g.baseline.sampleCount < minBaselineSampleCount {
+		g.baseline.addSample(filtered)
 	}
 }
 
 // getFilteredLatencyLocked returns zero for an idle governor.
-func (g *governor) getFilteredLatencyLocked() time.Duration {
-	if len(g.recentLatencies) == 0 {
-		return 0
+func (g *governor) getFilteredLatencyLocked() (mean time.Duration) {
+	sorted := slices.Sorted(slices.Values(g.recentLatencies))
+	sorted = sorted[:len(sorted)-len(sorted)*ignoredIntervalCount/filterIntervalCount]
+	for _, latency := range sorted {
+		mean += latency / time.Duration(len(sorted))
 	}
-	return slices.Sorted(slices.Values(g.recentLatencies))[len(g.recentLatencies)/2]
+	return mean
 }
 
 // getNormalLatencyLocked lets the tolerance raise a baseline near zero as fast as one of minReferenceLatency.

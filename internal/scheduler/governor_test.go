@@ -44,8 +44,8 @@ func TestElasticWorkSlowsOnlyForAddedLatency(t *testing.T) {
 	for _, baseline := range []time.Duration{testBaseline, 80 * time.Millisecond} {
 		s := newSchedulerWithBaseline(baseline)
 		expectSlowdown(t, "at the baseline", runIntervals(s, time.Minute, true, fixLatency(baseline)), 1, 1.05)
-		expectSlowdown(t, "after 0.6 s of a long delay", runIntervals(s, 6*testInterval, true, fixLatency(20*baseline)), maxSlowdown, maxSlowdown)
-		expectSlowdown(t, "2.5 s after that delay", runIntervals(s, 25*testInterval, true, fixLatency(baseline)), 1, 1.3)
+		expectSlowdown(t, "after 0.6 s of a long delay", runIntervals(s, 6*testInterval, true, fixLatency(25*baseline)), maxSlowdown, maxSlowdown)
+		expectSlowdown(t, "1 s after that delay", runIntervals(s, time.Second, true, fixLatency(baseline)), 1, 1.3)
 	}
 }
 
@@ -90,7 +90,7 @@ func TestStallsOfTheMachineDoNotSlowElasticWork(t *testing.T) {
 	s := newSchedulerWithBaseline(testBaseline)
 	for range 20 {
 		expectSlowdown(t, "after a stall of 0.2 s", runIntervals(s, 2*testInterval, true, fixLatency(50*testBaseline)), 1, 1.05)
-		expectSlowdown(t, "between the stalls", runIntervals(s, 3*testInterval, true, fixLatency(testBaseline)), 1, 1.05)
+		expectSlowdown(t, "between the stalls", runIntervals(s, 8*testInterval, true, fixLatency(testBaseline)), 1, 1.05)
 	}
 }
 

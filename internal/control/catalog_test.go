@@ -124,7 +124,7 @@ func TestCorruptCatalogFileIsDetected(t *testing.T) {
 	s, store := newTestState(t), ConfigurationStore{fileStore: fileStore{vfs.NewMem(), "/"}}
 	s.createBucket("photos")
 	require.NoError(t, store.SaveConfiguration(s.Configuration))
-	path := store.getPath(store.saved.CatalogFile.getName())
+	path := store.getPath(store.saved.CatalogFile.getPartName(0))
 	content, err := atomicfile.Read(store.fileSystem, path)
 	require.NoError(t, errors.Join(err, atomicfile.Write(store.fileSystem, path, []byte(strings.Replace(string(content), "photos", "phot0s", 1)))))
 	if _, err := store.LoadConfiguration(); !errors.Is(err, ErrDamagedCatalog) || !strings.Contains(err.Error(), "CRC") {

@@ -9,6 +9,8 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -16,8 +18,12 @@ import (
 	"github.com/epochstore/epochstore/internal/storage/encryptedfs"
 )
 
-// catalogFileSlack is how far a catalog file may exceed twice the size of its live rows before it is rewritten.
-const catalogFileSlack = 1 << 20
+const (
+	// catalogFileSlack is how far a catalog file may exceed twice the size of its live rows before it is rewritten.
+	catalogFileSlack = 1 << 20
+	// maxCatalogPartCount bounds the files that a start reads.
+	maxCatalogPartCount = 32
+)
 
 // ErrDamagedCatalog means that the node must fetch the catalog from another one.
 var ErrDamagedCatalog = errors.New("the catalog file is damaged")
@@ -30,9 +36,25 @@ type catalogFile struct {
 	CRC    uint32 `json:"crc"`
 	// EstimatedSize sums estimateSize over all lines.
 	EstimatedSize int `json:"estimated_size"`
+	// PartOffsets holds the offset at which each further part continues the file. An encrypted
+	// part cannot be extended after a start or a failed save.
+	PartOffsets []int64 `json:"part_offsets,omitempty"`
 }
 
-func (f *catalogFile) getName() string { return fmt.Sprintf("%s%d.jsonl", catalogFilePrefix, f.Slot) }
+func (f *catalogFile) getNamePrefix() string { return fmt.Sprintf("%s%d.", catalogFilePrefix, f.Slot) }
+
+func (f *catalogFile) getPartName(index int) string {
+	if index == 0 {
+		return f.getNamePrefix() + "jsonl"
+	}
+	return fmt.Sprintf("%s%d.jsonl", f.getNamePrefix(), index)
+}
+
+// getPartLength returns the length of the committed prefix of a part.
+func (f *catalogFile) getPartLength(index int) int64 {
+	bounds := slices.Concat([]int64{0}, f.PartOffsets, []int64{f.Length})
+	return bounds[index+1] - bounds[index]
+}
 
 // Write extends Length and CRC by data.
 func (f *catalogFile) Write(data []byte) (int, error) {
@@ -73,25 +95,28 @@ func (s *ConfigurationStore) LoadConfiguration() (*Configuration, error) {
 	if err := configuration.CheckFormat(); err != nil {
 		return nil, err
 	}
-	path := s.getPath(s.saved.CatalogFile.getName())
-	catalog, err := s.readCatalog(path)
+	catalog, err := s.readCatalog()
 	if err != nil {
 		s.saved.Configuration = nil
-		return configuration.WithCatalog(NewCatalog()), fmt.Errorf("%w: %s: %w", ErrDamagedCatalog, path, err)
+		return configuration.WithCatalog(NewCatalog()), fmt.Errorf("%w: %s: %w", ErrDamagedCatalog, s.getPath(s.saved.CatalogFile.getPartName(0)), err)
 	}
 	configuration.Catalog, catalog.historyStart = catalog, configuration.CatalogRevision
 	return configuration, nil
 }
 
-func (s *ConfigurationStore) readCatalog(path string) (*Catalog, error) {
-	file, err := s.fileSystem.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	var actual catalogFile
+func (s *ConfigurationStore) readCatalog() (*Catalog, error) {
 	expected, loader := s.saved.CatalogFile, newCatalogLoader()
-	lines := bufio.NewScanner(io.TeeReader(io.LimitReader(file, expected.Length), &actual))
+	parts := make([]io.Reader, len(expected.PartOffsets)+1)
+	for index := range parts {
+		file, err := s.fileSystem.Open(s.getPath(expected.getPartName(index)))
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		parts[index] = io.LimitReader(file, expected.getPartLength(index))
+	}
+	var actual catalogFile
+	lines := bufio.NewScanner(io.TeeReader(io.MultiReader(parts...), &actual))
 	lines.Buffer(make([]byte, CatalogPageSize), int(expected.Length)+1)
 	for lines.Scan() {
 		loader.addRow(bytes.Clone(lines.Bytes()))
@@ -110,13 +135,17 @@ func (s *ConfigurationStore) readCatalog(path string) (*Catalog, error) {
 func (s *ConfigurationStore) SaveConfiguration(next *Configuration) (err error) {
 	previous, stored := s.saved, storedConfiguration{next, s.saved.CatalogFile}
 	isRewrite := s.needsRewrite(next)
-	if !isRewrite && next.CatalogRevision != previous.Configuration.CatalogRevision {
-		err = s.appendRows(&stored.CatalogFile, next.Catalog, previous.Configuration.CatalogRevision+1)
-		isRewrite = errors.Is(err, encryptedfs.ErrNotAppendable) // After a start or a failed save.
-	}
-	if isRewrite {
+	switch {
+	case isRewrite:
 		stored.CatalogFile = catalogFile{Slot: 1 - previous.CatalogFile.Slot}
-		err = s.rewriteRows(&stored.CatalogFile, next.Catalog)
+		err = s.createPart(&stored.CatalogFile, next.Catalog, 0)
+	case next.CatalogRevision != previous.Configuration.CatalogRevision:
+		firstRevision := previous.Configuration.CatalogRevision + 1
+		if err = s.appendRows(&stored.CatalogFile, next.Catalog, firstRevision); errors.Is(err, encryptedfs.ErrNotAppendable) {
+			stored.CatalogFile = previous.CatalogFile
+			stored.CatalogFile.PartOffsets = append(slices.Clip(previous.CatalogFile.PartOffsets), previous.CatalogFile.Length)
+			err = s.createPart(&stored.CatalogFile, next.Catalog, firstRevision)
+		}
 	}
 	if err == nil {
 		err = s.save(configurationFileName, stored)
@@ -125,25 +154,37 @@ func (s *ConfigurationStore) SaveConfiguration(next *Configuration) (err error) 
 		return err
 	}
 	if s.saved = stored; isRewrite && previous.Configuration != nil {
-		return s.remove(previous.CatalogFile.getName())
+		return s.removeParts(&previous.CatalogFile)
 	}
 	return nil
 }
 
 // needsRewrite reports whether the catalog file cannot be extended to next, is mostly
-// garbage, or holds secrets in plaintext that next has encrypted.
+// garbage, has too many parts, or holds secrets in plaintext that next has encrypted.
 func (s *ConfigurationStore) needsRewrite(next *Configuration) bool {
 	saved := s.saved.Configuration
 	return saved == nil || saved.getLineage() != next.getLineage() || next.HasDivergedFrom(saved) || saved.CatalogRevision < next.historyStart ||
-		s.saved.CatalogFile.EstimatedSize > 2*next.totals.size+catalogFileSlack ||
+		s.saved.CatalogFile.EstimatedSize > 2*next.totals.size+catalogFileSlack || len(s.saved.CatalogFile.PartOffsets) >= maxCatalogPartCount ||
 		saved.HasPlaintextSecrets() && !next.HasPlaintextSecrets()
 }
 
-func (s *ConfigurationStore) rewriteRows(description *catalogFile, catalog *Catalog) error {
-	if err := s.remove(description.getName()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+// removeParts includes those that an interrupted save has left.
+func (s *ConfigurationStore) removeParts(description *catalogFile) error {
+	names, err := s.fileSystem.List(s.directory)
+	for _, name := range names {
+		if strings.HasPrefix(name, description.getNamePrefix()) {
+			err = errors.Join(err, s.remove(name))
+		}
+	}
+	return err
+}
+
+// createPart is appendRows for a last part that has no committed row.
+func (s *ConfigurationStore) createPart(description *catalogFile, catalog *Catalog, firstRevision uint64) error {
+	if err := s.remove(description.getPartName(len(description.PartOffsets))); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if err := s.appendRows(description, catalog, 0); err != nil {
+	if err := s.appendRows(description, catalog, firstRevision); err != nil {
 		return err
 	}
 	return atomicfile.SyncDirectory(s.fileSystem, s.directory)
@@ -151,11 +192,12 @@ func (s *ConfigurationStore) rewriteRows(description *catalogFile, catalog *Cata
 
 // appendRows durably writes the rows of firstRevision and later after the committed prefix, and extends description.
 func (s *ConfigurationStore) appendRows(description *catalogFile, catalog *Catalog, firstRevision uint64) error {
-	file, err := s.fileSystem.OpenReadWrite(s.getPath(description.getName()), vfs.WriteCategoryUnspecified)
+	lastPart := len(description.PartOffsets)
+	file, err := s.fileSystem.OpenReadWrite(s.getPath(description.getPartName(lastPart)), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	output := bufio.NewWriter(io.MultiWriter(description, io.NewOffsetWriter(file, description.Length)))
+	output := bufio.NewWriter(io.MultiWriter(description, io.NewOffsetWriter(file, description.getPartLength(lastPart))))
 	encoder := json.NewEncoder(output)
 	for row := range catalog.iterateChanges(rowPosition{Revision: firstRevision}) {
 		if firstRevision == 0 && row.isTombstone() {

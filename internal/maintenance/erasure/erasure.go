@@ -31,6 +31,9 @@ const (
 	// All nodes rewrite their indexes at about the same time, so each spreads that work over this share of the deadline.
 	indexRewritesPerDeadline = 16
 
+	// rewriteCheckpointInterval lets a follower that restarts during RewriteFiles catch up from the log.
+	rewriteCheckpointInterval = 5 * time.Second
+
 	checkInterval = 10 * time.Second
 	pollInterval  = 100 * time.Millisecond
 	// progressKey is the store's metadata that holds a progress as JSON.
@@ -96,7 +99,9 @@ func (s *Service) EraseNow(ctx context.Context) error {
 }
 
 // RewriteFiles runs a pass now, which leaves the log and the index under the current data key. It rewrites the index at the pace of a periodic pass.
-func (s *Service) RewriteFiles(ctx context.Context) error { return s.runPass(ctx, time.Second) }
+func (s *Service) RewriteFiles(ctx context.Context) error {
+	return s.runPass(ctx, rewriteCheckpointInterval)
+}
 
 // GetStatus returns the node's current Status.
 func (s *Service) GetStatus() Status {

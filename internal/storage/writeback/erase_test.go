@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/epochstore/epochstore/internal/storage/atomicfile"
+	"github.com/epochstore/epochstore/internal/storage/encryptedfs"
 	"github.com/epochstore/epochstore/internal/testutil/disksearch"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 )
@@ -118,4 +119,36 @@ func TestEraseIsPacedWithinItsLimitUnlessHurried(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The rows of each tree end in an sstable of their own, which no later write overlaps.
+func TestEraseRewritesEveryFileUnderTheCurrentKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files := encryptedfs.New(vfs.NewMem(), encryptedfs.Keyring{})
+		store := openStore(t, files)
+		defer store.Close()
+		const treeCount = 5
+		for id := range TreeID(treeCount) {
+			batch := store.OpenTree(id).NewBatch()
+			batch.Set([]byte("key"), []byte("value"))
+			require.NoError(t, batch.Commit())
+		}
+		require.NoError(t, store.Erase(t.Context(), 0))
+		listOutdatedFiles := func() []encryptedfs.OutdatedFile {
+			return require.Value(files.ListOutdatedFiles("/", func(string) bool { return false }))
+		}
+		for _, step := range []string{"conversion", "rotation"} {
+			files.SetKeys(files.GetKeys().WithNewKey())
+			before := listOutdatedFiles()
+			require.NoError(t, store.Erase(t.Context(), 0))
+			if after := listOutdatedFiles(); len(before) < treeCount || len(after) > 0 {
+				t.Errorf("the %s has left %v of %v, expected none of at least %d", step, after, before, treeCount)
+			}
+		}
+		for id := range TreeID(treeCount) {
+			if rows := readAll(t, store.OpenTree(id)); rows["key"] != "value" {
+				t.Errorf("tree %d has the rows %v", id, rows)
+			}
+		}
+	})
 }

@@ -18,6 +18,8 @@ type keyChanges struct {
 	positions        []object.VersionID // Of named versions.
 	needsFullHistory bool               // Any version may be affected.
 	affectsEdits     bool               // A snapshot or the pending offers have changed, on which a self-copy or a target may depend.
+	// summaryBefore, unless nil, is the object's summary before the changes. With positions, it often names rows that the present one does not.
+	summaryBefore *versionSummary
 }
 
 func (c *keyChanges) reset() { *c = keyChanges{positions: c.positions[:0]} }
@@ -33,6 +35,20 @@ func (c *keyChanges) recordChange(row *recordRow, record *object.Record) {
 	default:
 		c.needsFullHistory = true
 	}
+}
+
+// findNextPosition is versionSummary.findNextPosition for the rows after c, which must not need the full history.
+func (c *keyChanges) findNextPosition(position object.VersionID) (next object.VersionID, isKnown bool) {
+	if c.summaryBefore == nil {
+		return next, false
+	}
+	next, isKnown = c.summaryBefore.findNextPosition(position)
+	for _, changed := range c.positions {
+		if isKnown && changed.Compare(position) < 0 && changed.Compare(next) > 0 {
+			next = changed
+		}
+	}
+	return next, isKnown
 }
 
 // historyRange selects the rows from start down to the first one that isLast accepts.
@@ -98,7 +114,7 @@ func (v view) loadAffectedHistory(key object.Key, edits keyEdits, changes keyCha
 	if err := errors.Join(err, null.load(v, key)); err != nil {
 		return keyHistory{}, err
 	}
-	named, err := v.scanHistoryRanges(key, changes.listAffectedRanges(edits, &null.Record.Content, v.state.Stable, nil, nil), purge)
+	named, err := v.scanHistoryRanges(key, changes, changes.listAffectedRanges(edits, &null.Record.Content, v.state.Stable, nil, nil), purge)
 	if err != nil {
 		return keyHistory{}, err
 	}
@@ -109,7 +125,7 @@ func (v view) loadAffectedHistory(key object.Key, edits keyEdits, changes keyCha
 				return keyHistory{}, err
 			}
 		}
-		if named, err = v.scanHistoryRanges(key, changes.listAffectedRanges(edits, &null.Record.Content, v.state.Stable, undecided, nulls), purge); err != nil {
+		if named, err = v.scanHistoryRanges(key, changes, changes.listAffectedRanges(edits, &null.Record.Content, v.state.Stable, undecided, nulls), purge); err != nil {
 			return keyHistory{}, err
 		}
 		if !slices.EqualFunc(undecided, edits.listUndecidedNulls(named), func(x, y *pastVersion) bool { return x.position == y.position }) {
@@ -140,12 +156,13 @@ func (edits keyEdits) needsRowsOutsideRanges(past *pastVersion) bool {
 }
 
 // scanHistoryRanges returns the past versions of key in ranges, which must be in descending order of start. It reads no row twice.
-func (v view) scanHistoryRanges(key object.Key, ranges []historyRange, purge object.Version) (versions []*pastVersion, err error) {
+func (v view) scanHistoryRanges(key object.Key, changes keyChanges, ranges []historyRange, purge object.Version) (versions []*pastVersion, err error) {
 	rows, err := v.openVersionRows(key, highestPosition, object.CurrentVersionID)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, rows.Close()) }()
+	rows.changes = changes
 	var past *pastVersion // The row of the iterator.
 	for _, selected := range ranges {
 		isBeforeStart := past == nil || past.position.Compare(selected.start) > 0

@@ -161,32 +161,32 @@ func (c *recentChanges) addUnshippedChanges(s *state, row *recordRow, staleEpoch
 // loadRecentVersions returns the versions of the object key that may have been current within
 // the window, newest first: those that satisfy hasNewContent or that a self-copy has added, and the next one.
 func (tx *transaction) loadRecentVersions(key object.Key, hasNewContent func(*recordRow) bool, now int64) (rows []*recordRow, err error) {
-	var positions []object.VersionID
-	err = tx.scanNamedVersions(tx.getCursorSource(), key, func(record *object.Record) bool {
-		positions = append(positions, record.GetPosition())
-		return len(positions) < maxCheckedVersionCount
-	})
 	var null recordRow
-	if err = cmp.Or(err, null.load(tx.getView(), key)); err != nil {
+	if err := null.load(tx.getView(), key); err != nil {
 		return nil, err
 	}
-	if null.Record.IsVisible() {
-		positions = append(positions, null.Record.GetPosition())
-	}
-	slices.SortFunc(positions, func(x, y object.VersionID) int { return y.Compare(x) })
-	for _, position := range positions {
+	isNullDue, needsMore, namedCount := null.Record.IsVisible(), true, 0
+	addRow := func(position object.VersionID) {
 		row := new(recordRow)
-		if err := tx.loadVersionAt(row, key, position); err != nil {
-			return nil, err
-		}
-		rows = append(rows, row)
+		err, rows = tx.loadVersionAt(row, key, position), append(rows, row)
 		content, replaced := &row.Record.Content, row.Replaced.selectRecent(now)
 		isLocalCopy := content.Version.Epoch == tx.state.Version.Epoch && (content.Source != nil || replaced.HasSelfCopy)
-		if !hasNewContent(row) && !isLocalCopy {
-			break
-		}
+		needsMore = err == nil && (hasNewContent(row) || isLocalCopy)
 	}
-	return rows, nil
+	scanError := tx.scanNamedVersions(tx.getCursorSource(), key, func(record *object.Record) bool {
+		if isNullDue && null.Record.GetPosition().Compare(record.GetPosition()) > 0 {
+			addRow(null.Record.GetPosition())
+			isNullDue = false
+		}
+		if namedCount++; needsMore {
+			addRow(record.GetPosition())
+		}
+		return needsMore && namedCount < maxCheckedVersionCount
+	})
+	if isNullDue && needsMore {
+		addRow(null.Record.GetPosition())
+	}
+	return rows, cmp.Or(scanError, err)
 }
 
 // checkRestatedState returns the status of w after changes. requested has the values that w states.

@@ -375,6 +375,9 @@ func (m *Merge) mergeUnit(tx *transaction, unit Unit, outcomes []Outcome) error 
 	if err != nil {
 		return err
 	}
+	if err := tx.recordSummaryBefore(source.view, offers[0].Key.GetObjectKey()); err != nil {
+		return err
+	}
 	areIndependent := !slices.ContainsFunc(offers, func(offer Offer) bool { // No offer then changes how another one is evaluated.
 		return !offer.Key.IsVersion() || offer.Record.GetLatestVersion().Epoch > tx.state.Version.Epoch
 	})
@@ -411,6 +414,19 @@ func (m *Merge) mergeUnit(tx *transaction, unit Unit, outcomes []Outcome) error 
 		return err
 	}
 	return tx.storeCeiling(ceiling)
+}
+
+// recordSummaryBefore sets keyChanges.summaryBefore, if a settlement of the object key will follow.
+func (tx *transaction) recordSummaryBefore(source view, key object.Key) error {
+	if isUnsettled, err := source.isUnsettled(key); !isUnsettled {
+		return err
+	}
+	summary := new(versionSummary)
+	isKnown, err := source.loadSummary(key, summary)
+	if isKnown {
+		tx.buffers.keyChanges.summaryBefore = summary
+	}
+	return err
 }
 
 // onlyAddsOrEditsVersions reports true if the merge of an offer writes the row of no other, and uncovers no version for a key edit. The offers must be named versions.

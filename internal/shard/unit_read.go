@@ -162,10 +162,10 @@ func (r *unitReader) addNamedVersions() (floor object.Key, err error) {
 	first := makeFollowingKey(r.Below)
 	if r.Below == (object.Key{}) {
 		highest := object.VersionID{Version: r.findHighestOfferedVersion()}
-		if isComplete, err := r.addRecentVersions(highest); isComplete || err != nil {
+		if floor, err = r.addLastHead(highest); floor != (object.Key{}) || err != nil {
 			return floor, err
 		}
-		if floor, err = r.addLastHead(highest); floor != (object.Key{}) || err != nil {
+		if isComplete, err := r.addRecentVersions(highest); isComplete || err != nil {
 			return floor, err
 		}
 		first = r.Key.MakeVersionKey(highest)
@@ -195,15 +195,15 @@ func (r *unitReader) addRecentVersions(highest object.VersionID) (isComplete boo
 	return true, nil
 }
 
-// addLastHead adds the first version at or beneath highest and returns its key, if the unit may end there and
-// the object has several other rows that the peer may lack. Only an iterator could find those, and each has its own dirty entry.
+// addLastHead adds the first version at or beneath highest and returns its key, if the unit may end there and the peer may
+// lack a lower one that is not due. That has its own dirty entry, and without its body it would make the peer plan the whole unit.
 func (r *unitReader) addLastHead(highest object.VersionID) (floor object.Key, err error) {
 	if r.AttachedSize == 0 {
 		return floor, nil
 	}
 	rows, err := r.source.openVersionRows(r.Key, highest, object.CurrentVersionID)
 	defer func() { err = errors.Join(err, rows.Close()) }()
-	if err != nil || !rows.summary.latestOfOthers.After(r.Shipped) || !rows.First() {
+	if err != nil || !r.mayLackBeneath(&rows.summary, highest) || !rows.First() || !r.mayLackBeneath(&rows.summary, rows.position) {
 		return floor, err
 	}
 	var head recordRow
@@ -212,6 +212,13 @@ func (r *unitReader) addLastHead(highest object.VersionID) (floor object.Key, er
 	}
 	r.addRecord(head.key, &head.Record)
 	return head.key, nil
+}
+
+// mayLackBeneath reports false if every row of summary beneath position is shipped or due.
+func (r *unitReader) mayLackBeneath(summary *versionSummary, position object.VersionID) bool {
+	return summary.latestOfOthers.After(r.Shipped) || slices.ContainsFunc(summary.listRecent(), func(row summarizedRow) bool {
+		return row.latest.After(r.Shipped) && row.id.Compare(position) < 0 && !r.isDue(r.Key.MakeVersionKey(row.id))
+	})
 }
 
 func (r *unitReader) isDue(key object.Key) bool {

@@ -34,6 +34,7 @@ type versionRows struct {
 	highest, end object.VersionID
 	summary      versionSummary
 	hasSummary   bool
+	changes      keyChanges // Empty, or the latest changes to the rows.
 
 	position object.VersionID // These describe the current row.
 	rowKey   []byte
@@ -92,6 +93,9 @@ func (r *versionRows) loadRow(position object.VersionID) (found bool) {
 func (r *versionRows) moveBeneath(position object.VersionID, includesPosition bool) bool {
 	for r.hasSummary {
 		next, isKnown := r.summary.findNextPosition(position)
+		if !isKnown {
+			next, isKnown = r.changes.findNextPosition(position)
+		}
 		if !isKnown {
 			break
 		}

@@ -18,8 +18,12 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-// listingConcurrency is the number of listings that ListFinalVersions runs at once.
-const listingConcurrency = 64
+const (
+	// listingConcurrency is the number of listings that ListFinalVersions runs at once.
+	listingConcurrency = 64
+	// listedKeyStride bounds the listings of single keys, each of which asks every shard.
+	listedKeyStride = 64
+)
 
 // emptyETag is that of an old object. No upload of a Driver is empty, because its body identifies it.
 var emptyETag = fmt.Sprintf(`"%x"`, md5.Sum(nil))
@@ -46,31 +50,37 @@ type versionPage struct {
 }
 
 // ListFinalVersions lists the versions of every key that was ever written, on both clusters. Call it when ReadFinalState may be called.
-// With hasOldObjects it lists each key alone, and omits an empty version beneath the others. Otherwise the names must be results of GetScatteredKeyName.
+// With hasOldObjects it must follow ReadFinalState, lists each key alone but for those of inferSingleVersions, and omits an empty
+// version beneath the others. Otherwise the names must be results of GetScatteredKeyName.
 func (d *Driver) ListFinalVersions(ctx context.Context, hasOldObjects bool) (*history.FinalVersions, error) {
 	keyCount := len(d.findWrittenRegisters())
-	keys := make(map[string]uint32, keyCount)
-	for key := range uint32(keyCount) {
-		keys[d.options.GetKeyName(key)] = key
-	}
-	prefixes := slices.Collect(maps.Keys(keys))
-	if !hasOldObjects {
-		prefixes = nil
-		for digit := range 16 {
-			prefixes = append(prefixes, fmt.Sprintf("%s%x", scatteredKeyPrefix, digit))
-		}
-	}
 	final := &history.FinalVersions{HashETag: func(body history.Value) history.VersionHash {
 		if body == history.CorruptValue {
 			return 0
 		}
 		return history.HashVersionText(fmt.Appendf(nil, `"%x"`, md5.Sum(d.bodies.appendBody(nil, body, d.options.GetBodySize(body)))))
 	}}
+	for _, cluster := range topology.Clusters {
+		final.Listed[cluster] = make([][]history.ListedVersion, keyCount)
+	}
+	keys := make(map[string]uint32, keyCount)
+	for key := range uint32(keyCount) {
+		keys[d.options.GetKeyName(key)] = key
+	}
+	var prefixes []string
+	if hasOldObjects {
+		isInferred := d.inferSingleVersions(final, keyCount)
+		maps.DeleteFunc(keys, func(_ string, key uint32) bool { return isInferred[key] })
+		prefixes = slices.Collect(maps.Keys(keys))
+	} else {
+		for digit := range 16 {
+			prefixes = append(prefixes, fmt.Sprintf("%s%x", scatteredKeyPrefix, digit))
+		}
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(listingConcurrency)
 	for _, cluster := range topology.Clusters {
-		listed := make([][]history.ListedVersion, keyCount)
-		final.Listed[cluster] = listed
+		listed := final.Listed[cluster]
 		for _, prefix := range prefixes {
 			group.Go(func() error {
 				return d.listVersions(ctx, cluster, prefix, func(name string, version history.ObjectVersion) {
@@ -84,6 +94,23 @@ func (d *Driver) ListFinalVersions(ctx context.Context, hasOldObjects bool) (*hi
 		}
 	}
 	return final, group.Wait()
+}
+
+// inferSingleVersions takes the listing of a key from its final reads, if its only write is an acknowledged upload. That checks
+// the version, but not that no other lies beneath it. So one in listedKeyStride of those keys is left to a listing.
+func (d *Driver) inferSingleVersions(final *history.FinalVersions, keyCount int) (isInferred []bool) {
+	isInferred, isWritten := make([]bool, keyCount), make([]bool, keyCount)
+	for operation := range d.history.All() {
+		if key := operation.Key; operation.Kind.IsWrite() {
+			isInferred[key], isWritten[key] = !isWritten[key] && operation.Kind.IsUpload() && operation.IsAcknowledgedWrite() && key%listedKeyStride != 0, true
+		}
+	}
+	for read := range d.history.All() {
+		if read.IsFinal && read.Kind == history.Get && read.Outcome == history.Succeeded && isInferred[read.Key] {
+			final.Listed[read.Cluster][read.Key] = []history.ListedVersion{{ID: read.VersionID, ETag: final.HashETag(read.Values[history.ContentIndex]), IsLatest: true}}
+		}
+	}
+	return isInferred
 }
 
 // listVersions visits the versions and delete markers under prefix. It repeats a failed request on the next node.

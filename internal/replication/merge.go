@@ -102,7 +102,7 @@ func (w *worker) mergeOffers(ctx context.Context, received *header, merge *shard
 	batch := &receivedBatch{merge: merge, outcomes: make([]byte, len(merge.Offers))}
 	if len(merge.Offers) > 0 {
 		ctx = w.applyDrainFloor(ctx, len(merge.Offers), len(data))
-		if err := w.Shard.PrefetchRows(merge); err != nil {
+		if err := w.prefetchRows(ctx, merge); err != nil {
 			return nil, err
 		}
 		if err := w.options.Scheduler.RunSlice(ctx, func() error { return w.filterOffers(batch, data, received.HasPlaceholder) }); err != nil {
@@ -129,6 +129,18 @@ func (w *worker) mergeOffers(ctx context.Context, received *header, merge *shard
 		batch.outcomes[batch.indexes[index]] = byte(outcome)
 	}
 	return batch.outcomes, nil
+}
+
+// prefetchRows lets one elastic batch read at a time. A pack releases dozens of batches together,
+// whose reads of a cold index would fill the disk's queue ahead of the log's syncs and users' reads.
+func (w *worker) prefetchRows(ctx context.Context, merge *shard.Merge) error {
+	if scheduler.GetClass(ctx) >= scheduler.ClassRepair {
+		if err := wait.AcquireSlot(ctx, w.prefetchLock); err != nil {
+			return err
+		}
+		defer func() { <-w.prefetchLock }()
+	}
+	return w.Shard.PrefetchRows(merge)
 }
 
 // proposeMerge commits batch. Only one slow merge is in the log at a time, so that users' writes wait for no more than one.

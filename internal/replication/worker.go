@@ -46,6 +46,7 @@ type worker struct {
 	unitReadLocks [unitReadLockCount]chan struct{}
 	unitThrottles unitThrottleTable
 	slowMergeLock chan struct{}
+	prefetchLock  chan struct{}
 	// shipmentWarnings limits the log when every object fails, as on the peer's full disks.
 	shipmentWarnings rate.Sometimes
 
@@ -70,6 +71,7 @@ func (s *Service) newWorker(leader *maintenance.Leader) *worker {
 		peerProbe:        make(chan struct{}, 1),
 		deferredWake:     [...]chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1)},
 		promotions:       [...]chan object.Key{make(chan object.Key, maxQueuedPromotions), make(chan object.Key, maxQueuedPromotions)},
+		prefetchLock:     make(chan struct{}, 1),
 		slowMergeLock:    make(chan struct{}, 1),
 		unitThrottles:    unitThrottleTable{throttles: map[object.Key]*unitThrottle{}},
 		shipmentWarnings: rate.Sometimes{First: 64, Interval: time.Second},

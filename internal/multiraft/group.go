@@ -125,11 +125,20 @@ const AnyTerm = 0
 // ErrNotLeader unless the replica leads in term. If ctx ends first, data may still be
 // applied, and must stay unmodified.
 func (g *Group) Commit(ctx context.Context, term uint64, data []byte) (any, error) {
+	return g.CommitWhenAdmitted(ctx, term, func() ([]byte, error) { return data, nil })
+}
+
+// CommitWhenAdmitted is Commit for the result of encode, which it calls after the wait for the scheduler.
+func (g *Group) CommitWhenAdmitted(ctx context.Context, term uint64, encode func() ([]byte, error)) (any, error) {
 	release, err := g.elastic.admitCommand(ctx, g.host.options.Scheduler)
 	if err != nil {
 		return nil, err
 	}
 	defer release()
+	data, err := encode()
+	if err != nil {
+		return nil, err
+	}
 	type completion struct {
 		result any
 		err    error

@@ -155,10 +155,13 @@ func (w *worker) proposeMerge(ctx context.Context, batch *receivedBatch) (any, e
 		}
 		defer func() { <-w.slowMergeLock }()
 	}
-	if err := w.Shard.SetHints(batch.merge); err != nil {
-		return nil, err
-	}
-	return w.Propose(ctx, shard.EncodeCommand(batch.merge, batch.bodies...))
+	// A batch may wait for seconds, and a replica that has flushed since the hints were read must ignore them.
+	return w.Group.CommitWhenAdmitted(ctx, w.Term, func() ([]byte, error) {
+		if err := w.Shard.SetHints(batch.merge); err != nil {
+			return nil, err
+		}
+		return shard.EncodeCommand(batch.merge, batch.bodies...), nil
+	})
 }
 
 // floorObjectSize is the amount of a large body that counts as one object toward Settings.MinDrainRate.

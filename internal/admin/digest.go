@@ -146,6 +146,9 @@ func (h *recordHasher) hashRegisters(key object.Key, record *object.Record) (has
 	if lock := record.Content.Lock; lock != nil {
 		h.buffer = codec.Append(h.buffer, lock)
 	}
+	if envelope := record.Content.Envelope; envelope != nil {
+		h.buffer = codec.Append(h.buffer, envelope)
+	}
 	hashes[0] = xxh3.HashSeed(h.buffer, seed)
 	for index, register := range [...]msgp.Marshaler{&record.Headers, &record.Tags, &acl} {
 		h.buffer = codec.Append(h.buffer[:0], register)

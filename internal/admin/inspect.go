@@ -124,7 +124,7 @@ func describeRecord(key object.Key, record *object.Record) *InspectedRecord {
 	}
 	if record.IsVisible() {
 		content := &record.Content
-		described.State, described.Size, described.ETag, described.Owner = RecordPresent, content.Size, content.GetETag(), content.Owner
+		described.State, described.Size, described.ETag, described.Owner = RecordPresent, content.GetPlaintextSize(), content.GetETag(), content.Owner
 		described.LastModified = time.UnixMilli(record.GetLastModified()).UTC()
 		described.VersionID = key.MakeVersionKey(record.GetVersionID()).DescribeVersionID()
 	}

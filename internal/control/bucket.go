@@ -35,6 +35,8 @@ type Bucket struct {
 	ObjectLock       ObjectLockState `json:"object_lock,omitempty"`
 	DefaultRetention RetentionRule   `json:"default_retention,omitzero"`
 
+	Encryption BucketEncryption `json:"encryption,omitzero"`
+
 	Quota BucketSize `json:"quota,omitzero"`
 	// QuotaUsage is the measurement that last changed HasReachedQuota.
 	QuotaUsage BucketSize `json:"quota_usage,omitzero"`

@@ -34,6 +34,7 @@ var commandTypes = map[string]reflect.Type{
 	"set_object_ownership":    reflect.TypeFor[SetObjectOwnership](),
 	"set_bucket_lifecycle":    reflect.TypeFor[SetBucketLifecycle](),
 	"set_bucket_feed":         reflect.TypeFor[SetBucketFeed](),
+	"set_bucket_encryption":   reflect.TypeFor[SetBucketEncryption](),
 	"set_bucket_tags":         reflect.TypeFor[SetBucketTags](),
 	"set_bucket_durability":   reflect.TypeFor[SetBucketDurability](),
 	"set_bucket_quota":        reflect.TypeFor[SetBucketQuota](),
@@ -105,7 +106,7 @@ var windowedCommands = []reflect.Type{
 	reflect.TypeFor[SetObjectOwnership](), reflect.TypeFor[SetBucketLifecycle](), reflect.TypeFor[ConfirmBucketCreation](),
 	reflect.TypeFor[SetBucketConsistency](), reflect.TypeFor[SetBucketTags](), reflect.TypeFor[SetBucketFeed](),
 	reflect.TypeFor[SetBucketDurability](), reflect.TypeFor[SetBucketNotifications](), reflect.TypeFor[SetBucketObjectLock](),
-	reflect.TypeFor[SetBucketQuota](), reflect.TypeFor[RecordQuotaUsage](),
+	reflect.TypeFor[SetBucketEncryption](), reflect.TypeFor[SetBucketQuota](), reflect.TypeFor[RecordQuotaUsage](),
 }
 
 // Submission is the encoding of a Command on the wire and in the log.

@@ -45,7 +45,7 @@ var mergeClasses = map[reflect.Type]fieldClasses{
 	reflect.TypeFor[Settings]():    {merged: []string{"AutomaticFailover", "RepairDelay", "MinDrainRate", "MaxFailoverLag", "Retention", "ErasureDeadline", "DefaultConsistency", "StaleCacheLifetime"}},
 	reflect.TypeFor[EpochRecord](): {combined: []string{"WrittenOffShards"}, kept: []string{"Epoch", "Reason", "State", "ActivatedAt", "DrainedAt", "AbandonedAt", "LatestDate"}},
 	reflect.TypeFor[Bucket](): {
-		merged: []string{"Grants", "CORS", "Versioning", "VersioningRevision", "Policy", "PublicAccessBlock", "Ownership", "Lifecycle", "LifecycleRevision", "IsStrict", "FeedID", "Notifications", "Durability", "ObjectLock", "DefaultRetention", "Quota", "Tags", "HasVaryingTransitionSize", "Revisions"},
+		merged: []string{"Grants", "CORS", "Versioning", "VersioningRevision", "Policy", "PublicAccessBlock", "Ownership", "Lifecycle", "LifecycleRevision", "IsStrict", "FeedID", "Notifications", "Durability", "ObjectLock", "DefaultRetention", "Quota", "Encryption", "Tags", "HasVaryingTransitionSize", "Revisions"},
 		kept:   []string{"ID", "Name", "PredecessorDate", "CreationEpoch", "Owner", "CreatedAt"},
 		reset:  []string{"Deleting", "DeletionRevision", "QuotaUsage"},
 	},
@@ -89,6 +89,7 @@ func (s *testState) changeEveryMergedField() {
 		SetBucketObjectLock{Bucket: photos, State: ObjectLockEnabling},
 		SetBucketObjectLock{Bucket: photos, State: ObjectLockEnabled, Epoch: s.Epoch, DefaultRetention: RetentionRule{Mode: object.RetentionGovernance, Days: 1}},
 		SetBucketTags{Bucket: photos, Tags: []object.Pair{{Name: "team"}}},
+		SetBucketEncryption{Bucket: photos, Encryption: BucketEncryption{BlocksCustomerKeys: true, HasBucketKey: true}},
 		SetBucketLifecycle{Bucket: photos, Rules: lifecycle.Rules{{IsEnabled: true, Days: 1}}, HasVaryingTransitionSize: true})
 	s.applyCommands(RecordEncryption{Revision: s.Revision})
 	s.failOver(b)

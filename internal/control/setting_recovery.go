@@ -16,6 +16,7 @@ type SettingRevisions struct {
 	Notifications     uint64 `json:"notifications,omitempty"`
 	DefaultRetention  uint64 `json:"default_retention,omitempty"`
 	Quota             uint64 `json:"quota,omitempty"`
+	Encryption        uint64 `json:"encryption,omitempty"`
 	// Creation is set by ConfirmBucketCreation.
 	Creation uint64 `json:"creation,omitempty"`
 }
@@ -56,6 +57,7 @@ func (b *Bucket) mergeSettings(lost *Bucket) bool {
 	}
 	mergeSetting(&b.Durability, &b.Revisions.Durability, lost.Durability, lost.Revisions.Durability)
 	mergeSetting(&b.Quota, &b.Revisions.Quota, lost.Quota, lost.Revisions.Quota)
+	mergeSetting(&b.Encryption, &b.Revisions.Encryption, lost.Encryption, lost.Revisions.Encryption)
 	mergeSetting(&b.Tags, &b.Revisions.Tags, lost.Tags, lost.Revisions.Tags)
 	mergeSetting(&b.HasVaryingTransitionSize, new(b.LifecycleRevision), lost.HasVaryingTransitionSize, lost.LifecycleRevision)
 	mergeSetting(&b.Lifecycle, &b.LifecycleRevision, lost.Lifecycle, lost.LifecycleRevision)
@@ -68,7 +70,7 @@ func (b *Bucket) mergeSettings(lost *Bucket) bool {
 // listSettingRevisions returns the revision of the last change to each setting, which is zero if there was none.
 func (b *Bucket) listSettingRevisions() []uint64 {
 	r := &b.Revisions
-	return []uint64{r.Grants, r.CORS, r.Policy, r.PublicAccessBlock, r.Ownership, r.Consistency, r.Feed, r.Notifications, r.Durability, r.DefaultRetention, r.Quota, r.Creation, b.LifecycleRevision, r.Tags, b.VersioningRevision}
+	return []uint64{r.Grants, r.CORS, r.Policy, r.PublicAccessBlock, r.Ownership, r.Consistency, r.Feed, r.Notifications, r.Durability, r.DefaultRetention, r.Quota, r.Encryption, r.Creation, b.LifecycleRevision, r.Tags, b.VersioningRevision}
 }
 
 func mergeSetting[T any](value *T, revision *uint64, other T, otherRevision uint64) {

@@ -79,7 +79,7 @@ func NewEntry(key object.Key, record *object.Record) Entry {
 	if !record.HasContent() {
 		return entry
 	}
-	if entry.Kind, entry.Size, entry.MD5 = KindPut, record.Content.Size, record.Content.MD5; record.Content.Upload != nil {
+	if entry.Kind, entry.Size, entry.MD5 = KindPut, record.Content.GetPlaintextSize(), record.Content.MD5; record.Content.Upload != nil {
 		entry.PartCount = len(record.Content.Parts)
 	}
 	entry.Tags, entry.Grants = record.Tags.Values, record.ACL.Grants

@@ -30,7 +30,7 @@ type storedBody struct {
 // storeBody consumes body. It keeps one of at most object.ChunkSize bytes in
 // memory if allowsInline is set, and stages any other on the shard of key. Unless it fails, the caller calls releaseBody.
 func (g *Gateway) storeBody(ctx context.Context, key object.Key, body Body, allowsInline bool) (stored storedBody, err error) {
-	if body.Size > MaxBodySize {
+	if body.Size > body.getMaxSize() {
 		return stored, ErrBodyTooLarge
 	}
 	source := chunkSource{body: body}
@@ -167,7 +167,7 @@ func (s *chunkSource) finishChunk(chunk []byte, start time.Time, err error) ([]b
 		return nil, ErrIncompleteBody
 	case err != nil && !errors.Is(err, io.EOF):
 		return nil, err
-	case s.offset > MaxBodySize:
+	case s.offset > s.body.getMaxSize():
 		return nil, ErrBodyTooLarge
 	}
 	return chunk, nil

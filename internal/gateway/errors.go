@@ -105,6 +105,8 @@ func convertStatus(status shard.WriteStatus) error {
 		return ErrInvalidPart
 	case shard.StatusKeyUnsettled:
 		return ErrKeyUnsettled
+	case shard.StatusCustomerKeyMissing:
+		return ErrCustomerKeyMissing
 	case shard.StatusLocked:
 		return ErrLocked
 	case shard.StatusMissingChunks:

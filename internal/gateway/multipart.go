@@ -148,7 +148,7 @@ func (g *Gateway) publishUpload(ctx context.Context, bucket Bucket, name string,
 			return WriteResult{}, fmt.Errorf("part %d: %w", reference.Number, cmp.Or(readError, ErrInvalidPart)) // The part may have yet to drain.
 		}
 		stored := &reply.Parts[position]
-		if stored.Part.Size < MinPartSize && index < len(selected)-1 {
+		if content.Envelope.GetPlaintextSize(stored.Part.Size) < MinPartSize && index < len(selected)-1 {
 			return WriteResult{}, fmt.Errorf("part %d: %w", reference.Number, ErrPartTooSmall)
 		}
 		if other, found := sources[stored.DatedSource.NameHash]; found && other != stored.DatedSource {
@@ -168,7 +168,7 @@ func (g *Gateway) publishUpload(ctx context.Context, bucket Bucket, name string,
 	}
 	write := g.newPut(bucket, name, &record, condition)
 	var result WriteResult
-	if isContiguousSelfCopy(ranges, content.Parts) {
+	if isContiguousSelfCopy(ranges, content) {
 		result, err = g.completeSelfCopy(ctx, bucket, write, &MultipartSelfCopy{Upload: upload, Condition: condition, ranges: ranges}, completion.RunSelfCopy)
 	} else {
 		result, err = g.commitPut(ctx, bucket, write, nil)
@@ -267,7 +267,7 @@ func convertUpload(stored *shard.Upload) Upload {
 		ID:          stored.ID,
 		Name:        stored.Key.Name,
 		InitiatedAt: stored.CreatedAt,
-		Metadata:    Metadata{Owner: record.Content.Owner, Headers: headers, Tags: record.Tags.Values, Grants: record.ACL.Grants, Lock: record.Content.Lock},
+		Metadata:    Metadata{Owner: record.Content.Owner, Headers: headers, Tags: record.Tags.Values, Grants: record.ACL.Grants, Lock: record.Content.Lock, Envelope: record.Content.Envelope},
 		Checksum:    record.Content.Checksum,
 	}
 }

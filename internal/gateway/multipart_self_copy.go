@@ -74,15 +74,15 @@ func (c *MultipartSelfCopy) updateRestatedState(record *object.Record, epoch obj
 	}
 }
 
-// isContiguousSelfCopy reports whether parts were copied from their own key, from offset zero and without
+// isContiguousSelfCopy reports whether the parts of content were copied from their own key, from offset zero and without
 // a gap, and at least one of them from its current version. ranges has one element for each part.
-func isContiguousSelfCopy(ranges []*SelfCopyRange, parts []object.Part) (hasCurrentSource bool) {
+func isContiguousSelfCopy(ranges []*SelfCopyRange, content *object.Content) (hasCurrentSource bool) {
 	var offset int64
 	for index, copied := range ranges {
 		if copied == nil || copied.Offset != offset {
 			return false
 		}
-		offset += parts[index].Size
+		offset += content.Envelope.GetPlaintextSize(content.Parts[index].Size)
 		hasCurrentSource = hasCurrentSource || copied.WasCurrent
 	}
 	return hasCurrentSource
@@ -105,11 +105,13 @@ func (g *Gateway) completeSelfCopy(ctx context.Context, bucket Bucket, write *pe
 	switch {
 	case !isSourceCurrent && !selfCopy.wasSettled(configuration.Epoch):
 		return WriteResult{}, errSelfCopySourceReplaced
-	case !isSourceCurrent, write.Record.Content.Size != selfCopy.Source.Content.Size:
+	case !isSourceCurrent, write.Record.Content.GetPlaintextSize() != selfCopy.Source.Content.GetPlaintextSize():
 		return g.commitPut(ctx, bucket, write, nil)
 	case !bucket.isKeyUnsettled(configuration, name, configuration.Epoch):
 		write.needsSettledKey = true
 		return g.commitPut(ctx, bucket, write, nil)
+	case write.Record.Content.Envelope != nil, selfCopy.Source.Content.Envelope != nil: // The completion does not have the source's key.
+		return WriteResult{}, errEncryptedCopyUnsettled
 	}
 	result, err := runSelfCopy(selfCopy)
 	if err == nil {

@@ -124,7 +124,7 @@ func (g *Gateway) writeRestoration(ctx context.Context, bucket Bucket, request R
 			condition.ifNotPurgedAfter = new(record.Content.GetOrigin())
 		}
 	}
-	metadata := Metadata{Owner: record.Content.Owner, Headers: record.Headers.Values, Tags: tags.Values, AlternativeTags: tags.Alternatives}
+	metadata := Metadata{Owner: record.Content.Owner, Headers: record.Headers.Values, Tags: tags.Values, AlternativeTags: tags.Alternatives, Envelope: record.Content.Envelope}
 	if record.Content.Upload != nil {
 		result, err = g.restoreParts(ctx, bucket, request.NewKey, retained, metadata, condition)
 	} else {
@@ -275,7 +275,7 @@ func (o *Object) copyRange(ctx context.Context, offset, length int64, checksum o
 	}
 	defer source.Close()
 	digest := md5.New()
-	return write(Body{Size: length, Reader: &copyReader{Reader: io.TeeReader(source, digest), md5: digest, checksum: checksum}})
+	return write(Body{Size: length, IsEncrypted: o.Record.Content.Envelope != nil, Reader: &copyReader{Reader: io.TeeReader(source, digest), md5: digest, checksum: checksum}})
 }
 
 // copyReader is the BodyReader of bytes that their CRCs have verified.

@@ -22,6 +22,8 @@ const UnknownSize = -1
 type Body struct {
 	Size   int64
 	Reader BodyReader
+	// IsEncrypted says that the bytes are the ciphertext of content with an object.Envelope, which may exceed MaxBodySize.
+	IsEncrypted bool
 	// HasUndrainedSource marks a copy of an object that was read while an epoch was undrained.
 	// The completion of an upload with such a part reports Lease.Undrained.
 	HasUndrainedSource bool
@@ -57,7 +59,8 @@ type Metadata struct {
 	Grants  []object.Grant
 	// AlternativeTags is object.Tags.Alternatives of the record from which Tags were copied.
 	AlternativeTags [][]object.Pair
-	Lock            *object.Lock // It must be nil unless the bucket accepts locks.
+	Lock            *object.Lock     // It must be nil unless the bucket accepts locks.
+	Envelope        *object.Envelope // Set if the body, or each part, is encrypted with a customer's key.
 }
 
 // Condition is evaluated when a write is applied. The zero Condition always holds.

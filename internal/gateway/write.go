@@ -132,7 +132,7 @@ func (g *Gateway) newWrite(operation shard.Operation, bucket Bucket, name string
 
 func (m Metadata) makeRecord() object.Record {
 	return object.Record{
-		Content: object.Content{Owner: m.Owner, Lock: m.Lock},
+		Content: object.Content{Owner: m.Owner, Lock: m.Lock, Envelope: m.Envelope},
 		Headers: object.Headers{Values: m.Headers},
 		Tags:    object.Tags{Values: m.Tags, Alternatives: m.AlternativeTags},
 		ACL:     object.ACL{Grants: m.Grants},

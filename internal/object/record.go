@@ -71,6 +71,9 @@ type Content struct {
 	Source *Version
 	// Lock is nil unless the version has had a retention or a legal hold. Record encodes it, and omits it if it is nil.
 	Lock *Lock `json:",omitempty" msg:"-"`
+	// Envelope is nil unless the body is encrypted with a customer's key. The sizes, MD5 and CRC then describe the ciphertext,
+	// and the checksums' digests are sealed. It is immutable once a Content points to it. Record encodes it like Lock.
+	Envelope *Envelope `json:",omitempty" msg:"-"`
 }
 
 // Part is one contiguous piece of a body that is not inline.

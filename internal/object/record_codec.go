@@ -2,20 +2,23 @@ package object
 
 import "github.com/tinylib/msgp/msgp"
 
-// A Record is encoded as an array of its four registers. ExplicitDate, Unbound, Underived and
-// Content.Lock follow only as far as they are set, so that a typical record pays
+// A Record is encoded as an array of its four registers. ExplicitDate, Unbound, Underived,
+// Content.Lock and Content.Envelope follow only as far as they are set, so that a typical record pays
 // nothing for them. A generated codec would neither omit them nor reset them.
 const (
 	lengthWithDate      = RegisterCount + 1
 	lengthWithUnbound   = RegisterCount + 2
 	lengthWithUnderived = RegisterCount + 3
 	lengthWithLock      = RegisterCount + 4
+	lengthWithEnvelope  = RegisterCount + 5
 )
 
 // MarshalMsg implements msgp.Marshaler.
 func (r *Record) MarshalMsg(data []byte) (_ []byte, err error) {
 	length := uint32(RegisterCount)
 	switch {
+	case r.Content.Envelope != nil:
+		length = lengthWithEnvelope
 	case r.Content.Lock != nil:
 		length = lengthWithLock
 	case r.Underived != nil:
@@ -46,20 +49,25 @@ func (r *Record) MarshalMsg(data []byte) (_ []byte, err error) {
 	}
 	if err == nil && r.Underived != nil {
 		data, err = r.Underived.MarshalMsg(data)
-	} else if length == lengthWithLock {
+	} else if length >= lengthWithLock {
 		data = msgp.AppendNil(data)
 	}
 	if err == nil && r.Content.Lock != nil {
 		data, err = r.Content.Lock.MarshalMsg(data)
+	} else if length == lengthWithEnvelope {
+		data = msgp.AppendNil(data)
+	}
+	if err == nil && r.Content.Envelope != nil {
+		data, err = r.Content.Envelope.MarshalMsg(data)
 	}
 	return data, err
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler. It reuses the memory of the registers.
 func (r *Record) UnmarshalMsg(data []byte) ([]byte, error) {
-	r.Underived, r.Unbound, r.ExplicitDate, r.Content.Flags, r.Content.Source, r.Content.Lock = nil, nil, nil, 0, nil, nil
+	r.Underived, r.Unbound, r.ExplicitDate, r.Content.Flags, r.Content.Source, r.Content.Lock, r.Content.Envelope = nil, nil, nil, 0, nil, nil, nil
 	length, data, err := msgp.ReadArrayHeaderBytes(data)
-	if err == nil && (length < RegisterCount || length > lengthWithLock) {
+	if err == nil && (length < RegisterCount || length > lengthWithEnvelope) {
 		err = msgp.ArrayError{Wanted: RegisterCount, Got: length}
 	}
 	if err == nil {
@@ -85,15 +93,21 @@ func (r *Record) UnmarshalMsg(data []byte) ([]byte, error) {
 		r.Unbound = new(Fields)
 		data, err = r.Unbound.UnmarshalMsg(data)
 	}
-	if err == nil && length == lengthWithLock && msgp.IsNil(data) {
+	if err == nil && length >= lengthWithLock && msgp.IsNil(data) {
 		data, err = msgp.ReadNilBytes(data)
 	} else if err == nil && length >= lengthWithUnderived {
 		r.Underived = new(Underived)
 		data, err = r.Underived.UnmarshalMsg(data)
 	}
-	if err == nil && length == lengthWithLock {
+	if err == nil && length == lengthWithEnvelope && msgp.IsNil(data) {
+		data, err = msgp.ReadNilBytes(data)
+	} else if err == nil && length >= lengthWithLock {
 		r.Content.Lock = new(Lock)
 		data, err = r.Content.Lock.UnmarshalMsg(data)
+	}
+	if err == nil && length == lengthWithEnvelope {
+		r.Content.Envelope = new(Envelope)
+		data, err = r.Content.Envelope.UnmarshalMsg(data)
 	}
 	return data, err
 }
@@ -109,6 +123,9 @@ func (r *Record) Msgsize() int {
 	}
 	if r.Content.Lock != nil {
 		size += 2 + r.Content.Lock.Msgsize()
+	}
+	if r.Content.Envelope != nil {
+		size += 3 + r.Content.Envelope.Msgsize()
 	}
 	return size
 }

@@ -29,6 +29,9 @@ func getObjectAttributes(r *request) error {
 	if err := r.authorizeAccess(access{action: policy.GetObject, key: r.key, versionID: r.versionID, record: record}); err != nil {
 		return err
 	}
+	if record, _, err = openRecord(r.encryption.key, record); err != nil {
+		return err
+	}
 	content, conditions := &record.Content, parseReadConditions(r.Headers, "if-")
 	r.discardAmbiguousDates(&conditions, record, content.GetETag(), configuration)
 	isModified, err := conditions.evaluateRecord(record, content.GetETag())

@@ -10,6 +10,7 @@ import (
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/s3/checksum"
+	"github.com/epochstore/epochstore/internal/s3/customerkey"
 	"github.com/epochstore/epochstore/internal/s3/s3error"
 	"github.com/epochstore/epochstore/internal/s3/s3xml"
 )
@@ -39,11 +40,21 @@ func completeUpload(r *request) error {
 	if completion.Parts, err = parsePartReferences(document.Children); err != nil {
 		return err
 	}
-	completion.ComputeChecksum = func(upload *gateway.Upload, parts []gateway.UploadedPart) (object.Checksum, error) {
-		if err := r.verifyParts(document.Children, parts); err != nil {
-			return object.Checksum{}, err
+	var key *customerkey.ContentKey
+	completion.ComputeChecksum = func(upload *gateway.Upload, parts []gateway.UploadedPart) (checksum object.Checksum, err error) {
+		if parts, key, err = r.openParts(upload, parts); err != nil {
+			return checksum, err
 		}
-		return r.computeObjectChecksum(upload.Checksum, parts)
+		if err := r.verifyParts(document.Children, parts, key != nil || upload.Metadata.Envelope == nil); err != nil {
+			return checksum, err
+		}
+		kind := upload.Checksum
+		if kind.Digest, err = key.OpenDigest(kind.Digest); err != nil {
+			return checksum, err
+		}
+		checksum, err = r.computeObjectChecksum(kind, parts)
+		checksum.Digest = key.SealDigest(checksum.Digest)
+		return checksum, err
 	}
 	completion.AuthorizeUpload = r.authorizeUpload
 	hasRunSelfCopy := false
@@ -55,7 +66,8 @@ func completeUpload(r *request) error {
 		if !r.bucket.MayHaveInitiated(r.identity.User, content) && r.identity.User != r.bucket.Owner {
 			return errAccessDenied
 		}
-		_, err := completion.ComputeChecksum(&gateway.Upload{Checksum: object.Checksum{Algorithm: content.Checksum.Algorithm, Composite: content.Checksum.Composite}}, parts)
+		kind := object.Checksum{Algorithm: content.Checksum.Algorithm, Composite: content.Checksum.Composite}
+		_, err := completion.ComputeChecksum(&gateway.Upload{Metadata: gateway.Metadata{Envelope: content.Envelope}, Checksum: kind}, parts)
 		return err
 	}
 	if err := r.beginDependentRead(); err != nil {
@@ -65,8 +77,14 @@ func completeUpload(r *request) error {
 	if !hasRunSelfCopy { // That has reported its own write.
 		result, err = r.reportWrite(result, err)
 	}
+	if err == nil {
+		result.Checksum.Digest, err = key.OpenDigest(result.Checksum.Digest)
+	}
 	if err != nil {
 		return err
+	}
+	if key != nil || result.Record == nil || result.Record.Content.Envelope == nil {
+		r.addEncryptionHeaders()
 	}
 	xml := r.startXML("CompleteMultipartUploadResult")
 	xml.AddString("Location", r.getObjectURL())
@@ -95,12 +113,13 @@ func parsePartReferences(elements []s3xml.Element) ([]gateway.PartReference, err
 }
 
 // verifyParts compares the checksums and the size that the client lists with the stored parts.
-func (r *request) verifyParts(elements []s3xml.Element, parts []gateway.UploadedPart) error {
+// hasChecksums is false if those are sealed under a key that the request does not need. Each part's ETag has matched.
+func (r *request) verifyParts(elements []s3xml.Element, parts []gateway.UploadedPart, hasChecksums bool) error {
 	var size int64
 	for index, part := range parts {
 		size += part.Size
 		for _, child := range elements[index].Children {
-			if !strings.HasPrefix(child.Name, "Checksum") || child.Text == "" {
+			if !hasChecksums || !strings.HasPrefix(child.Name, "Checksum") || child.Text == "" {
 				continue
 			}
 			if strings.TrimSpace(child.Text) != encodeDigest(part.Checksum) {

@@ -31,6 +31,7 @@ type Control interface {
 
 	CreateBucket(ctx context.Context, creation control.CreateBucket) error
 	SetBucketCORS(ctx context.Context, bucket *control.Bucket, rules []control.CORSRule) error
+	SetBucketEncryption(ctx context.Context, bucket *control.Bucket, encryption control.BucketEncryption) error
 	SetBucketGrants(ctx context.Context, bucket *control.Bucket, grants []object.Grant) error
 	SetBucketLifecycle(ctx context.Context, bucket *control.Bucket, rules lifecycle.Rules, hasVaryingTransitionSize bool) (*control.Configuration, error)
 	SetBucketNotifications(ctx context.Context, bucket *control.Bucket, rules notification.Rules) error

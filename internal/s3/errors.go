@@ -48,6 +48,7 @@ var errorCodes = []struct {
 	{gateway.ErrPartTooSmall, s3error.EntityTooSmall},
 	{gateway.ErrBodyTooLarge, s3error.EntityTooLarge},
 	{gateway.ErrIncompleteBody, s3error.IncompleteBody},
+	{gateway.ErrCustomerKeyMissing, s3error.InvalidRequest},
 	{gateway.ErrLocked, s3error.AccessDenied},
 	{gateway.ErrPurgeOfLockedBucket, s3error.InvalidBucketState},
 	{gateway.ErrRecordChanged, s3error.SlowDown},

@@ -11,6 +11,7 @@ import (
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/s3/customerkey"
 	"github.com/epochstore/epochstore/internal/s3/s3error"
 )
 
@@ -29,22 +30,31 @@ func getObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	selected, err := r.selectContent(&stored.Record, configuration)
-	switch body, isSmall := stored.GetSmallRange(selected.offset, selected.length); {
-	case err != nil:
+	record, key, err := openRecord(r.encryption.key, &stored.Record)
+	if err != nil {
 		return err
-	case !selected.isModified || selected.length == 0:
-	case isSmall:
+	}
+	selected, err := r.selectContent(record, configuration)
+	if err == nil && selected.isModified && selected.length > 0 {
+		err = r.setResponseBody(stored, key, selected.byteRange)
+	}
+	if err == nil {
+		r.addObjectHeaders(record, &selected)
+	}
+	return err
+}
+
+func (r *request) setResponseBody(stored *gateway.Object, key *customerkey.ContentKey, selected byteRange) error {
+	body, isSmall, err := readSmallPlaintext(stored, key, selected)
+	if err != nil || isSmall {
 		r.http.Response.SetBodyRaw(body)
-	default:
-		reader, err := stored.OpenRange(r.server.ctx, selected.offset, selected.length)
-		if err != nil {
-			return err
-		}
+		return err
+	}
+	reader, err := openPlaintext(r.server.ctx, stored, key, selected)
+	if err == nil {
 		r.http.SetBodyStream(r.newDownload(reader), int(selected.length)) // fasthttp closes it.
 	}
-	r.addObjectHeaders(&stored.Record, &selected)
-	return nil
+	return err
 }
 
 // selectNeededRange is a gateway.RangeSelector whose result contains that of selectContent. It has no
@@ -58,7 +68,7 @@ func (r *request) selectNeededRange(record *object.Record) (offset, length int64
 		}
 	}
 	validator, hasValidator := r.Headers.Lookup("if-range")
-	if hasValidator && unquoteETag(validator) != content.GetETag() || r.Headers.Has("if-unmodified-since") {
+	if hasValidator && unquoteETag(validator) != content.GetETag() || r.Headers.Has("if-unmodified-since") || content.Envelope != nil {
 		return 0, content.Size
 	}
 	selected, _, _ := parseRange(r.Headers.Get("range"), content.Size) // Empty after an error, which selectContent reports.
@@ -68,6 +78,9 @@ func (r *request) selectNeededRange(record *object.Record) (offset, length int64
 func headObject(r *request) error {
 	configuration := r.server.control.GetConfiguration()
 	record, err := r.readRecord(r.makeAccess())
+	if err == nil {
+		record, _, err = openRecord(r.encryption.key, record)
+	}
 	if err != nil {
 		return err
 	}
@@ -168,6 +181,7 @@ func (r *request) addObjectHeaders(record *object.Record, selected *selection) {
 		return
 	}
 	r.addHeader("Accept-Ranges", "bytes")
+	r.addEncryptionHeaders()
 	if r.versionID == object.CurrentVersionID {
 		r.addExpirationHeader(record, record.GetLastModified())
 	}

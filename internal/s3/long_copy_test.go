@@ -29,7 +29,7 @@ func runLongCopy(t *testing.T, transport *http.Transport) (clientError, copyErro
 	clientEnd, serverEnd := net.Pipe()
 	server := fasthttp.Server{NoDefaultDate: true, Handler: func(http *fasthttp.RequestCtx) {
 		r := &request{server: &Server{ctx: t.Context()}, http: http, startedAt: time.Now()}
-		copyError = r.copyRange(new(gateway.Object), byteRange{}, checksumClaim{}, func(body gateway.Body) error {
+		copyError = r.copyRange(new(gateway.Object), nil, byteRange{}, checksumClaim{}, func(body gateway.Body) error {
 			time.Sleep(3 * time.Minute)
 			_, err := body.Reader.Finish()
 			return err
@@ -79,7 +79,7 @@ func TestCopyRefusedAfterAnInterimResponseAsksForNoRepetition(t *testing.T) {
 			server := fasthttp.Server{NoDefaultDate: true, Handler: func(http *fasthttp.RequestCtx) {
 				r := &request{server: &Server{ctx: t.Context()}, http: http, startedAt: time.Now()}
 				r.Headers = r.Headers.Add(headerRepeats503, "true")
-				err := r.copyRange(new(gateway.Object), byteRange{}, checksumClaim{}, func(gateway.Body) error {
+				err := r.copyRange(new(gateway.Object), nil, byteRange{}, checksumClaim{}, func(gateway.Body) error {
 					time.Sleep(duration)
 					return gateway.ErrNotPrimary
 				})

@@ -42,6 +42,9 @@ func getStandardHeaderName(name string) string {
 // anonymous upload belongs to the owner of the bucket.
 func (r *request) parseMetadata(headers auth.Fields) (metadata gateway.Metadata, err error) {
 	metadata.Owner = cmp.Or(r.identity.User, r.bucket.Owner)
+	if err := r.checkNewEncryption(); err != nil {
+		return metadata, err
+	}
 	if metadata.Headers, err = selectStoredHeaders(headers); err != nil {
 		return metadata, err
 	}

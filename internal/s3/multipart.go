@@ -10,6 +10,7 @@ import (
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/release"
+	"github.com/epochstore/epochstore/internal/s3/customerkey"
 	"github.com/epochstore/epochstore/internal/s3/s3error"
 )
 
@@ -29,10 +30,13 @@ func createUpload(r *request) error {
 	if err != nil {
 		return err
 	}
+	key := r.encryption.key.GenerateContentKey()
+	metadata.Envelope, checksum.Digest = key.GetEnvelope(), key.SealDigest(checksum.Digest)
 	result, err := r.reportWrite(r.server.gateway.CreateUpload(r.server.ctx, r.bucket, r.key, metadata, checksum, condition))
 	if err != nil {
 		return err
 	}
+	r.addEncryptionHeaders()
 	if checksum.Algorithm != "" {
 		r.addHeader("x-amz-checksum-algorithm", checksum.Algorithm)
 		r.addHeader("x-amz-checksum-type", getChecksumType(checksum))
@@ -76,7 +80,7 @@ func uploadPart(r *request) error {
 	if err != nil {
 		return err
 	}
-	upload, number, err := r.preparePart()
+	upload, number, key, err := r.preparePart()
 	if err != nil {
 		return err
 	}
@@ -85,11 +89,12 @@ func uploadPart(r *request) error {
 			return err
 		}
 	}
-	result, err := r.reportWrite(r.server.gateway.UploadPart(r.server.ctx, r.bucket, r.key, upload.ID, number, body))
+	result, err := r.reportWrite(r.server.gateway.UploadPart(r.server.ctx, r.bucket, r.key, upload.ID, number, encryptBody(body, key, number)))
 	if err != nil {
 		return err
 	}
 	r.addETagHeader(getPartETag(result.Part))
+	r.addEncryptionHeaders()
 	r.addDigestHeader(r.body.digests.Checksum.Algorithm, encodeDigest(r.body.digests.Checksum.Digest))
 	return nil
 }
@@ -124,6 +129,9 @@ func listParts(r *request) error {
 	}
 	upload := &page.Upload
 	if err := r.authorizeUpload(upload); err != nil {
+		return err
+	}
+	if page.Parts, _, err = r.openParts(upload, page.Parts); err != nil {
 		return err
 	}
 	r.addAbortHeaders(upload.InitiatedAt)
@@ -198,12 +206,15 @@ func (r *request) addUploadElements(id object.UploadID, owner object.UserID) {
 	r.xml.AddString("StorageClass", storageClass)
 }
 
-// preparePart returns the upload and the part number that the request names.
-func (r *request) preparePart() (upload gateway.Upload, number uint16, err error) {
+// preparePart returns the upload and the part number that the request names, and the key that encrypts the part, if any.
+func (r *request) preparePart() (upload gateway.Upload, number uint16, key *customerkey.ContentKey, err error) {
 	if number, err = parsePartNumber(r.Query.Get("partNumber")); err == nil {
 		upload, err = r.readUploadForWrite()
 	}
-	return upload, number, err
+	if err == nil {
+		key, err = openEnvelope(r.encryption.key, upload.Metadata.Envelope)
+	}
+	return upload, number, key, err
 }
 
 // readUploadForWrite checks the lease first, so that a cluster that is not the

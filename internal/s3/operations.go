@@ -101,6 +101,9 @@ var operations = []operation{
 	{"GetBucketLifecycleConfiguration", "GET", onBucket, "lifecycle", needsAction, policy.GetLifecycleConfiguration, addBucketRefresh(getBucketLifecycle), nil},
 	{"PutBucketLifecycleConfiguration", "PUT", onBucket, "lifecycle", needsAction, policy.PutLifecycleConfiguration, putBucketLifecycle, nil},
 	{"DeleteBucketLifecycle", "DELETE", onBucket, "lifecycle", needsAction, policy.PutLifecycleConfiguration, deleteBucketLifecycle, nil},
+	{"GetBucketEncryption", "GET", onBucket, "encryption", needsAction, policy.GetEncryptionConfiguration, addBucketRefresh(getBucketEncryption), nil},
+	{"PutBucketEncryption", "PUT", onBucket, "encryption", needsAction, policy.PutEncryptionConfiguration, putBucketEncryption, nil},
+	{"DeleteBucketEncryption", "DELETE", onBucket, "encryption", needsAction, policy.PutEncryptionConfiguration, deleteBucketEncryption, nil},
 	{"GetBucketTagging", "GET", onBucket, "tagging", needsAction, policy.GetBucketTagging, addBucketRefresh(getBucketTagging), nil},
 	{"PutBucketTagging", "PUT", onBucket, "tagging", needsAction, policy.PutBucketTagging, putBucketTagging, nil},
 	{"DeleteBucketTagging", "DELETE", onBucket, "tagging", needsAction, policy.PutBucketTagging, deleteBucketTagging, nil},
@@ -193,7 +196,7 @@ func newMethodError(method string) error {
 }
 
 // checkHeaders refuses a header that asks for a feature that does not exist,
-// such as encryption or another storage class.
+// such as another storage class.
 func checkHeaders(headers []object.Pair) error {
 	for _, header := range headers {
 		if name, isAmazon := strings.CutPrefix(header.Name, "x-amz-"); isAmazon && !isSupportedHeader(name, header.Value) {
@@ -237,7 +240,11 @@ func isSupportedHeader(name, value string) bool {
 		return true // A policy never takes the policy's management from the owner.
 	case "transition-default-minimum-object-size":
 		return value == uniformTransitionSize || value == varyingTransitionSize
-	case "server-side-encryption", "server-side-encryption-aws-kms-key-id", "website-redirect-location":
+	case "server-side-encryption", "server-side-encryption-aws-kms-key-id", "server-side-encryption-context",
+		"server-side-encryption-customer-algorithm", "server-side-encryption-customer-key", "server-side-encryption-customer-key-md5",
+		"copy-source-server-side-encryption-customer-algorithm", "copy-source-server-side-encryption-customer-key", "copy-source-server-side-encryption-customer-key-md5":
+		return true // See parseEncryption.
+	case "website-redirect-location":
 		return value == ""
 	}
 	algorithm, isChecksum := strings.CutPrefix(name, "checksum-")

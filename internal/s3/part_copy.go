@@ -17,7 +17,7 @@ func copyPart(r *request) error {
 	if err != nil {
 		return err
 	}
-	upload, number, err := r.preparePart()
+	upload, number, key, err := r.preparePart()
 	if err != nil {
 		return err
 	}
@@ -25,7 +25,7 @@ func copyPart(r *request) error {
 	if err != nil {
 		return err
 	}
-	selected, err := parseCopyRange(r.Headers, stored.Record.Content.Size)
+	selected, err := parseCopyRange(r.Headers, stored.Record.Content.GetPlaintextSize())
 	if err != nil {
 		return err
 	}
@@ -45,18 +45,23 @@ func copyPart(r *request) error {
 		return err
 	}
 	var result gateway.WriteResult
-	err = r.copyRange(stored, selected, claim, func(body gateway.Body) (err error) {
+	err = r.copyRange(stored, source.contentKey, selected, claim, func(body gateway.Body) (err error) {
 		body.DatedSource, body.SelfCopyRange, body.Restated = source.describeDatedSource(&stored.Record), selfCopyRange, restated
-		result, err = r.reportWrite(r.server.gateway.UploadPart(r.server.ctx, r.bucket, r.key, upload.ID, number, body))
+		result, err = r.reportWrite(r.server.gateway.UploadPart(r.server.ctx, r.bucket, r.key, upload.ID, number, encryptBody(body, key, number)))
 		return err
 	})
 	if err != nil {
 		return err
 	}
+	digest, err := key.OpenDigest(result.Part.Checksum)
+	if err != nil {
+		return err
+	}
+	r.addEncryptionHeaders()
 	xml := r.startXML("CopyPartResult")
 	xml.AddTime("LastModified", result.Part.ModifiedAt)
 	xml.AddString("ETag", quoteETag(getPartETag(result.Part)))
-	r.addDigestElement(upload.Checksum.Algorithm, result.Part.Checksum)
+	r.addDigestElement(upload.Checksum.Algorithm, digest)
 	return r.sendXML()
 }
 

@@ -147,7 +147,7 @@ func convertFormToHeaders(form, httpHeaders auth.Fields) auth.Fields {
 
 // parseFormCondition applies the checks of dispatch to the headers of a form.
 func (r *request) parseFormCondition(headers auth.Fields) (gateway.Condition, error) {
-	err := checkHeaders(headers)
+	err := cmp.Or(checkHeaders(headers), r.parseEncryption(headers, true))
 	for _, header := range headers {
 		err = cmp.Or(err, r.checkCondition(header))
 	}

@@ -20,7 +20,12 @@ func putObject(r *request) error {
 
 // storeObject writes the object of a PUT or a POST, and sets the response's headers.
 func (r *request) storeObject(body gateway.Body, metadata gateway.Metadata, condition gateway.Condition) (gateway.WriteResult, error) {
-	result, err := r.reportWrite(r.server.gateway.PutObject(r.server.ctx, r.bucket, r.key, body, metadata, condition))
+	key := r.encryption.key.GenerateContentKey()
+	metadata.Envelope = key.GetEnvelope()
+	result, err := r.reportWrite(r.server.gateway.PutObject(r.server.ctx, r.bucket, r.key, encryptBody(body, key, 0), metadata, condition))
+	if err == nil {
+		result.Checksum.Digest, err = key.OpenDigest(result.Checksum.Digest)
+	}
 	if err == nil {
 		r.addPutHeaders(result)
 	}
@@ -59,5 +64,6 @@ func (r *request) openContent() (gateway.Body, error) {
 
 func (r *request) addPutHeaders(result gateway.WriteResult) {
 	r.addETagHeader(result.ETag)
+	r.addEncryptionHeaders()
 	r.addChecksumHeaders(result.Checksum, 0)
 }

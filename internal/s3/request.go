@@ -58,10 +58,11 @@ type request struct {
 	// changeOrigin is the configuration against which the request's bucket change was last submitted.
 	changeOrigin *control.Configuration
 
-	body     bodyReader
-	document *s3xml.Element // The parsed body, kept for a repeated attempt.
-	xml      s3xml.Writer
-	scratch  []byte
+	body       bodyReader
+	encryption encryptionRequest
+	document   *s3xml.Element // The parsed body, kept for a repeated attempt.
+	xml        s3xml.Writer
+	scratch    []byte
 }
 
 func (s *Server) acquireRequest(http *fasthttp.RequestCtx) *request {

@@ -31,7 +31,7 @@ func measureRecord(record *object.Record) BucketUsage {
 	if !record.HasContent() {
 		return BucketUsage{}
 	}
-	return BucketUsage{Objects: 1, Bytes: record.Content.Size}
+	return BucketUsage{Objects: 1, Bytes: record.Content.GetPlaintextSize()}
 }
 
 // usageChanges gathers the changes of one batch, so that it reads and writes each bucket's row once.

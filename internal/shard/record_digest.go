@@ -55,6 +55,9 @@ func digestRecord(key object.Key, record *object.Record) Digest {
 	if lock := record.Content.Lock; lock != nil {
 		hash = xxh3.HashSeed(codec.Encode(lock), hash)
 	}
+	if envelope := record.Content.Envelope; envelope != nil {
+		hash = xxh3.HashSeed(codec.Encode(envelope), hash)
+	}
 	return Digest{Sum: hash, RecordCount: 1}
 }
 

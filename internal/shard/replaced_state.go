@@ -80,7 +80,7 @@ func hashState(record *object.Record) stateHashes {
 	content, hashes := &record.Content, hashACL(record)
 	hashes.MD5 = hashMD5(content)
 	if !content.IsInline() {
-		hashes.Size = hashSize(content.Size)
+		hashes.Size = hashSize(content.GetPlaintextSize())
 	}
 	for _, header := range record.Headers.Values {
 		if object.IsContentHeader(header.Name) {

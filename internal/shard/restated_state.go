@@ -209,7 +209,7 @@ func (w *Write) checkRestatedState(requested *object.Record, changes *recentChan
 	if namesReplacedNull || (changes.isCovered && !restated.NamesCurrentVersion) {
 		return StatusStateReplaced
 	}
-	if !isConditional && (changes.hasReplacedHeader(requested.Headers.Values) || (w.Operation == OperationPut && changes.isReplacedSize(requested.Content.Size))) {
+	if !isConditional && (changes.hasReplacedHeader(requested.Headers.Values) || (w.Operation == OperationPut && changes.isReplacedSize(requested.Content.GetPlaintextSize()))) {
 		return StatusStateReplaced
 	}
 	if changes.isReplacedGrants(requested.ACL.Grants, isConditional) || (!isConditional && changes.mayBePurgedGrants(requested.ACL.Grants)) {
@@ -268,7 +268,7 @@ func (c *recentChanges) hasReplacedHeader(headers []object.Pair) bool {
 // isReplacedSize reports whether a copy of size bytes may have cut the target to the size of a replaced content.
 func (c *recentChanges) isReplacedSize(size int64) bool {
 	isReplaced := func(hashes stateHashes) bool { return hashes.Size == hashSize(size) }
-	return size < c.target.Content.Size && (c.mayLackHashes() || slices.ContainsFunc(c.replaced, isReplaced))
+	return size < c.target.Content.GetPlaintextSize() && (c.mayLackHashes() || slices.ContainsFunc(c.replaced, isReplaced))
 }
 
 // hasRestoredGrants reports whether a replaced state had the grants of the target.

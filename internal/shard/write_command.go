@@ -127,12 +127,13 @@ const (
 	StatusPreconditionFailed             // IfAbsent or IfETag does not hold.
 	StatusRecordChanged                  // IfVersions does not hold.
 	StatusNoSuchUpload
-	StatusInvalidPart   // A part of the completion has been replaced or is absent.
-	StatusMissingChunks // A blob is incomplete, or was dropped as abandoned.
-	StatusExpired       // Sequence is below OldestPending; nobody awaits this result.
-	StatusKeyUnsettled  // The write must wait until IsKeyUnsettled is false.
-	StatusStateReplaced // The drain has just replaced what Restated describes.
-	StatusLocked        // A retention or a legal hold forbids the write.
+	StatusInvalidPart        // A part of the completion has been replaced or is absent.
+	StatusMissingChunks      // A blob is incomplete, or was dropped as abandoned.
+	StatusExpired            // Sequence is below OldestPending; nobody awaits this result.
+	StatusKeyUnsettled       // The write must wait until IsKeyUnsettled is false.
+	StatusStateReplaced      // The drain has just replaced what Restated describes.
+	StatusLocked             // A retention or a legal hold forbids the write.
+	StatusCustomerKeyMissing // An edit of the headers found an object.Envelope that the gateway has not seen.
 )
 
 // WriteResult is the result of a Write.

@@ -62,8 +62,8 @@ func (f *Filter) CountPredicates() int {
 
 func (f *Filter) matchesObject(name string, record *object.Record) bool {
 	return strings.HasPrefix(name, f.Prefix) &&
-		(f.SizeGreaterThan == nil || record.Content.Size > *f.SizeGreaterThan) &&
-		(f.SizeLessThan == nil || record.Content.Size < *f.SizeLessThan) &&
+		(f.SizeGreaterThan == nil || record.Content.GetPlaintextSize() > *f.SizeGreaterThan) &&
+		(f.SizeLessThan == nil || record.Content.GetPlaintextSize() < *f.SizeLessThan) &&
 		!slices.ContainsFunc(f.Tags, func(tag object.Pair) bool { return !record.Tags.ContainsTag(tag) })
 }
 

@@ -62,6 +62,8 @@ const (
 	PutBucketTagging
 	GetBucketNotification
 	PutBucketNotification
+	GetEncryptionConfiguration
+	PutEncryptionConfiguration
 	CreateBucket
 	ListAllMyBuckets
 
@@ -73,7 +75,8 @@ const (
 	sessionActions = CreateBucket | ListAllMyBuckets
 
 	// version4Actions are unknown to the nodes of cluster version 3, which could not parse a policy that depends on one.
-	version4Actions = GetBucketTagging | PutBucketTagging | GetBucketNotification | PutBucketNotification |
+	version4Actions = GetEncryptionConfiguration | PutEncryptionConfiguration |
+		GetBucketTagging | PutBucketTagging | GetBucketNotification | PutBucketNotification |
 		PutBucketObjectLockConfiguration | GetObjectRetention | PutObjectRetention | GetObjectLegalHold | PutObjectLegalHold | BypassGovernanceRetention
 )
 
@@ -102,6 +105,7 @@ var actionsByName = map[string]Action{
 	"GetLifecycleConfiguration": GetLifecycleConfiguration, "PutLifecycleConfiguration": PutLifecycleConfiguration,
 	"GetBucketNotification": GetBucketNotification, "PutBucketNotification": PutBucketNotification,
 	"GetBucketObjectLockConfiguration": GetBucketObjectLockConfiguration, "PutBucketObjectLockConfiguration": PutBucketObjectLockConfiguration,
+	"GetEncryptionConfiguration": GetEncryptionConfiguration, "PutEncryptionConfiguration": PutEncryptionConfiguration,
 	"GetBucketTagging": GetBucketTagging, "PutBucketTagging": PutBucketTagging,
 }
 

@@ -78,6 +78,10 @@ var conditionKeys = map[string]*conditionKey{
 	"s3:x-amz-storage-class":      newWriteHeaderKey("x-amz-storage-class"),
 	"s3:requestobjecttagkeys":     {valueType: typeString, actions: taggingActions, isDeferrable: true, getValues: listTagNames},
 
+	"s3:x-amz-server-side-encryption":                    newEncryptionKey("x-amz-server-side-encryption"),
+	"s3:x-amz-server-side-encryption-aws-kms-key-id":     newEncryptionKey("x-amz-server-side-encryption-aws-kms-key-id"),
+	"s3:x-amz-server-side-encryption-customer-algorithm": newEncryptionKey("x-amz-server-side-encryption-customer-algorithm"),
+
 	"s3:object-lock-mode":                     newLockKey(typeString, func(r *Request) []string { return listUnlessEmpty(string(r.Lock.Retention.Mode)) }),
 	"s3:object-lock-legal-hold":               newLockKey(typeString, func(r *Request) []string { return listUnlessEmpty(string(r.Lock.LegalHold)) }),
 	"s3:object-lock-retain-until-date":        newLockKey(typeDate, getRetainUntilDate),
@@ -128,6 +132,12 @@ func newWriteHeaderKey(name string) *conditionKey {
 		valueType: typeString, actions: aclActions, isDeferrable: true,
 		getValues: func(r *Request) []string { return findValue(r.WriteHeaders, name) },
 	}
+}
+
+func newEncryptionKey(header string) *conditionKey {
+	key := newWriteHeaderKey(header)
+	key.needsVersion4 = true
+	return key
 }
 
 func newLockKey(types valueType, getValues func(*Request) []string) *conditionKey {

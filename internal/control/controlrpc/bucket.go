@@ -42,6 +42,12 @@ func (c *Client) SetBucketCORS(ctx context.Context, bucket *control.Bucket, rule
 	return err
 }
 
+// SetBucketEncryption replaces the encryption configuration of bucket.
+func (c *Client) SetBucketEncryption(ctx context.Context, bucket *control.Bucket, encryption control.BucketEncryption) error {
+	_, err := c.submitAsPrimary(ctx, control.SetBucketEncryption{Bucket: bucket.GetReference(), Encryption: encryption})
+	return err
+}
+
 // SetBucketTags replaces the tags of bucket.
 func (c *Client) SetBucketTags(ctx context.Context, bucket *control.Bucket, tags []object.Pair) error {
 	_, err := c.submitAsPrimary(ctx, control.SetBucketTags{Bucket: bucket.GetReference(), Tags: tags})

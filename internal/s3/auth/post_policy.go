@@ -152,6 +152,9 @@ func (p *postPolicy) checkForm(form Fields, bucket string) error {
 			value = bucket
 		}
 		if !condition.matchValue(value) {
+			if strings.Contains(condition.field, "server-side-encryption") { // Either value may be a customer's key.
+				return s3error.New(s3error.AccessDenied, "Invalid according to Policy: %s fails its condition.", condition.field)
+			}
 			return s3error.New(s3error.AccessDenied, "Invalid according to Policy: %s is %q, which fails the condition on %q.",
 				condition.field, value, condition.value)
 		}

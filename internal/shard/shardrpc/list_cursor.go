@@ -135,7 +135,7 @@ func (c recordCursor) makeEntry(isValid bool) *ListEntry {
 }
 
 func (e *ListEntry) describeRecord(record *object.Record) {
-	e.Size, e.ETag, e.Time, e.Owner = record.Content.Size, record.Content.GetETag(), record.GetLastModified(), record.Content.Owner
+	e.Size, e.ETag, e.Time, e.Owner = record.Content.GetPlaintextSize(), record.Content.GetETag(), record.GetLastModified(), record.Content.Owner
 }
 
 // uploadCursor merges a shard's local uploads into its upload records. It only moves forward.

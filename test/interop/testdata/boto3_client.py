@@ -70,7 +70,7 @@ def use_objects():
     expect_equal((head["Metadata"], head["ContentEncoding"]), ({"album": "summer"}, "gzip"))
     expect_equal(list_keys("odd/"), [key])
     expect_error("PreconditionFailed", client.put_object, Key=key, Body=b"content", IfNoneMatch="*")
-    expect_error("NotImplemented", client.put_object, Key=key, Body=b"content", ServerSideEncryption="AES256")
+    expect_error("NotImplemented", client.put_object, Key=key, Body=b"content", ServerSideEncryption="aws:kms")
     client.put_object_acl(Bucket=bucket, Key=key, ACL="public-read")
     policy = client.get_object_acl(Bucket=bucket, Key=key)
     expect_equal([grant["Grantee"]["Type"] for grant in policy["Grants"]], ["CanonicalUser", "Group"])

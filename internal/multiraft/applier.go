@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -70,6 +71,8 @@ type applyTask struct {
 type applier struct {
 	replica *replica // Only its immutable fields, except in tasks posted to the Raft loop.
 	signal  chan struct{}
+	// isSuspended keeps the tasks queued. See loop.orderReplays.
+	isSuspended atomic.Bool
 
 	mutex       sync.Mutex
 	queue       applyTask // The concatenation of the tasks not yet started.
@@ -124,6 +127,12 @@ func (a *applier) wakeIfQueued() bool {
 	return true
 }
 
+func (a *applier) resume() {
+	if a.isSuspended.Swap(false) {
+		wait.Notify(a.signal)
+	}
+}
+
 func (a *applier) takeQueue() applyTask {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -150,6 +159,9 @@ func (a *applier) run() {
 		case <-a.replica.ctx.Done():
 			return
 		}
+		if a.isSuspended.Load() {
+			continue
+		}
 		task := a.takeQueue()
 		if len(task.entries) > 0 {
 			if err := a.applyEntries(task); err != nil {
@@ -164,9 +176,6 @@ func (a *applier) run() {
 
 // applyEntries answers the users who await task before it applies the entries behind theirs.
 func (a *applier) applyEntries(task applyTask) error {
-	if group := a.replica.group; task.entries[0].isEvicted() && !group.id.IsControl() && !group.isLeading() {
-		defer group.host.options.Scheduler.BeginReplay(a.replica.ctx)()
-	}
 	count := len(task.entries)
 	for count > 0 && !isUserEntry(task.entries[count-1].proposals) {
 		count--

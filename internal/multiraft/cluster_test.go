@@ -63,6 +63,8 @@ type testCluster struct {
 	t          *testing.T
 	nodes      map[topology.NodeID]*testNode
 	assignment Assignment
+	// otherAssignments are further groups with higher IDs, which start adds. They ignore isApplyStalled.
+	otherAssignments []Assignment
 	// isControlReachable makes start call ConfirmWatermarks instead of SkipWatermarks.
 	isControlReachable      bool
 	areWatermarksIncomplete bool
@@ -140,14 +142,19 @@ func (c *testCluster) start(ids ...topology.NodeID) {
 			StoreVoterMarks: c.storeVoterMarks,
 			Now:             func() time.Time { return time.Now().Add(time.Duration(node.clockOffset.Load())) },
 			ListBodies:      listItemBodies,
-			NewStateMachine: func(GroupID) StateMachine { return &listMachine{isStalled: &node.isApplyStalled} },
+			NewStateMachine: func(group GroupID) StateMachine {
+				if slices.ContainsFunc(c.otherAssignments, func(other Assignment) bool { return other.ID == group }) {
+					return &listMachine{isStalled: new(atomic.Bool)}
+				}
+				return &listMachine{isStalled: &node.isApplyStalled}
+			},
 			GetClusterVersion: func() release.ClusterVersion {
 				return cmp.Or(release.ClusterVersion(c.clusterVersion.Load()), release.MaxClusterVersion)
 			},
 		})
 		c.check(err)
 		node.isRestored = false
-		host.SetGroups([]Assignment{c.assignment})
+		host.SetGroups(append([]Assignment{c.assignment}, c.otherAssignments...))
 		host.ConfirmVoterMarks(c.getVoterMarks())
 		if c.areWatermarksIncomplete {
 			host.MarkWatermarksIncomplete()

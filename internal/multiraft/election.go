@@ -9,8 +9,14 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-// tieTicks is how many ticks after the start of a campaign another one counts as concurrent.
-const tieTicks = 1
+const (
+	// tieTicks is how many ticks after the start of a campaign another one counts as concurrent.
+	tieTicks = 1
+	// startupTicks is how long after its confirmation a replica without a leader campaigns on every tick.
+	startupTicks           = 10
+	startupStaggerTicks    = 3
+	restartLeadershipTicks = 50
+)
 
 // campaign is a replica's latest pre-vote round.
 //
@@ -87,10 +93,32 @@ func (r *replica) campaignIfLeaderIsSilent() {
 	}
 }
 
-// campaignIfPreferred saves the election timeout at startup. With PreVote it
-// cannot disturb a live leader.
-func (r *replica) campaignIfPreferred() {
-	if r.isPreferredLeader() && r.applied.membership.isVoter(r.self) && r.node.BasicStatus().RaftState != raft.StateCandidate {
+// campaignAtStartup saves the election timeout after a confirmation. With PreVote it cannot disturb a live leader.
+func (r *replica) campaignAtStartup() {
+	if r.isStartupCampaignDue() && r.applied.membership.isVoter(r.self) && r.node.BasicStatus().RaftState != raft.StateCandidate {
 		_ = r.node.Campaign() // Raft has no error for a campaign.
 	}
+}
+
+// isStartupCampaignDue is true for the preferred leader. That may be absent, slow or without the group's last entry,
+// so the other voters of a restarted shard follow it, startupStaggerTicks after each more preferred one that could win.
+func (r *replica) isStartupCampaignDue() bool {
+	c, rank := &r.confirmation, slices.Index(r.desiredVoters, r.self)
+	if rank <= 0 || c.isEmpty || r.group.id.IsControl() || r.summarizeReplies().hasLeader {
+		return rank == 0
+	}
+	dueTick := c.confirmedTick
+	for _, voter := range r.desiredVoters[:rank] {
+		if reply, hasReplied := c.replies[voter]; hasReplied && !reply.last.isBefore(c.groupLast) {
+			dueTick += startupStaggerTicks
+		}
+	}
+	return r.loop.tick >= dueTick
+}
+
+// isNewAfterRestart reports whether this leader's term is the first after the restart of its shard, and younger than restartLeadershipTicks.
+// The first seconds of a drain ship its corrections. A transfer would interrupt them, for a node that was too slow to win.
+func (r *replica) isNewAfterRestart() bool {
+	isFirstLeader := r.leaderContact.node == 0 && r.leader.startTick-r.confirmation.confirmedTick <= startupTicks
+	return isFirstLeader && !r.confirmation.isEmpty && !r.group.id.IsControl() && r.loop.tick-r.leader.startTick < restartLeadershipTicks
 }

@@ -24,3 +24,43 @@ func TestConcurrentCampaignsDoNotSplitTheVote(t *testing.T) {
 		}
 	})
 }
+
+func TestRestartedShardNeedsNoElectionTimeout(t *testing.T) {
+	for name, test := range map[string]struct {
+		restart      func(*testCluster)
+		maxTickCount time.Duration
+	}{
+		"preferred leader is absent": {func(c *testCluster) {
+			c.crash(threeNodes...)
+			c.start(node1, node2)
+		}, absentVoterTicks + 2},
+		"preferred leader lacks the last entry": {func(c *testCluster) {
+			c.crash(node0)
+			c.write(1)
+			c.crash(node1, node2)
+			c.start(threeNodes...)
+		}, 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 0, threeNodes, func(c *testCluster) {
+				c.verify(threeNodes...)
+				c.reportWatermarks()
+				test.restart(c)
+				start := time.Now()
+				c.waitUntil("the shard has a leader", func() bool { return c.findLeader() != 0 })
+				if elapsed := time.Since(start); elapsed > test.maxTickCount*tickInterval {
+					c.t.Errorf("the election took %v, expected at most %d ticks", elapsed, int(test.maxTickCount))
+				}
+				elected := time.Now()
+				if c.getHost(node0) == nil {
+					c.start(node0)
+				}
+				c.waitForLeader(node0)
+				if elapsed := time.Since(elected); elapsed < (restartLeadershipTicks-2)*tickInterval {
+					c.t.Errorf("the first leader transferred its leadership after %v, expected %d ticks", elapsed, restartLeadershipTicks)
+				}
+				c.verify(threeNodes...)
+			})
+		})
+	}
+}

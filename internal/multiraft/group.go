@@ -309,12 +309,6 @@ func (g *Group) takeReads(isReadInFlight bool) []func(error) {
 	return taken
 }
 
-func (g *Group) isLeading() bool {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	return g.leaderTerm != 0
-}
-
 // setLeaderTerm opens the queues for term, or closes them if it is zero. It fails the queued requests.
 func (g *Group) setLeaderTerm(term uint64) {
 	g.mutex.Lock()

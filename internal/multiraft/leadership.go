@@ -239,7 +239,7 @@ func (r *replica) listTransferTargets() []topology.NodeID {
 		return r.isActive(node) && r.leader.getFollower(node).requestsLeadership
 	})
 	preferred := r.desiredVoters[max(requester, 0):][:1]
-	if !r.canSupplyFollowers(preferred[0]) {
+	if !r.canSupplyFollowers(preferred[0]) || requester < 0 && r.isNewAfterRestart() {
 		return nil
 	}
 	return preferred

@@ -157,6 +157,7 @@ func (l *loop) runRound(isTick bool) {
 	if l.needsSync {
 		l.startSync()
 	}
+	l.orderReplays(isTick)
 	l.wakeNextFollower()
 	l.reportRefusedFrames()
 	l.startCheckpointIfDue()

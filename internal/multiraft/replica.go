@@ -40,8 +40,9 @@ type replica struct {
 	unsynced  []unsyncedResponses
 	lastSync  uint64 // Covers every record of this replica.
 
-	applied       appliedState
-	applyingIndex uint64 // The last entry given to the applier.
+	applied           appliedState
+	commitIndexAtOpen uint64
+	applyingIndex     uint64 // The last entry given to the applier.
 	// evictableIndex is applyingIndex as of the previous tick.
 	evictableIndex uint64
 
@@ -86,7 +87,7 @@ func openReplica(host *Host, id GroupID, stored *storedReplica) (*replica, error
 	r := &replica{
 		group: group, loop: host.loop, self: host.options.Node, logger: host.options.Logger.With("group", id.String()),
 		hardState: stored.hardState, state: stored.state, log: stored.log, salvage: stored.salvage,
-		applied: applied, applyingIndex: applied.entry.Index,
+		applied: applied, applyingIndex: applied.entry.Index, commitIndexAtOpen: stored.hardState.Commit,
 		confirmation: newConfirmation(findLater(stored.log.getLast(), stored.salvage.last), stored.hardState.Term),
 	}
 	r.confirmation.followsGracefulStop = stored.state.hasStoppedGracefully && !stored.state.isDamaged
@@ -125,6 +126,7 @@ func (r *replica) newRaftConfig() *raft.Config {
 
 func (r *replica) start() {
 	r.ctx, r.cancel = context.WithCancel(r.group.host.ctx)
+	r.applier.isSuspended.Store(r.isReplaying() && r.loop.tick < maxReplayDelayTicks)
 	r.group.workers.start(r.applier.run)
 	if len(r.log.entries) == 0 {
 		// The replay may have discarded entries that a snapshot replaced. The next
@@ -224,12 +226,8 @@ func (r *replica) handleTick() {
 }
 
 func (r *replica) tickFollower() {
-	const (
-		// abandonTicks is how long a deposed leader waits to learn the outcome of its entries.
-		abandonTicks = 3
-		// startupTicks is how long after its confirmation a preferred leader campaigns on every tick.
-		startupTicks = 10
-	)
+	// abandonTicks is how long a deposed leader waits to learn the outcome of its entries.
+	const abandonTicks = 3
 	if len(r.proposed) > 0 && r.loop.tick-r.proposed[len(r.proposed)-1].tick > abandonTicks {
 		r.abandonProposals()
 	}
@@ -240,7 +238,7 @@ func (r *replica) tickFollower() {
 	}
 	r.leaderlessTicks++
 	if r.loop.tick-r.confirmation.confirmedTick < startupTicks {
-		r.campaignIfPreferred()
+		r.campaignAtStartup()
 	}
 }
 

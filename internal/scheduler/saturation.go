@@ -4,7 +4,6 @@ import (
 	"context"
 	"math"
 	"sync/atomic"
-	"time"
 )
 
 // A node without users has no latency to follow, but the other processes of its machine may have users.
@@ -15,8 +14,8 @@ const (
 	// loadSampleCount is about the number of samples over which the load is averaged.
 	loadSampleCount = 3
 	// From saturatedSlowdown on, the machine counts as saturated.
-	saturatedSlowdown                   = 2
-	maxBatchSlowdown, maxReplaySlowdown = 16, 2
+	saturatedSlowdown = 2
+	maxBatchSlowdown  = 16
 )
 
 // saturation derives the speed of background work from the length of the kernel's run queues. A core that is
@@ -43,10 +42,6 @@ func (s *Scheduler) getBatchCapacity() float64 {
 	return maxElasticShare * float64(getThreadCount()) / s.saturation.getSlowdown()
 }
 
-func (s *Scheduler) getReplayCapacity() float64 {
-	return maxElasticShare * float64(getThreadCount()) / min(s.saturation.getSlowdown(), maxReplaySlowdown)
-}
-
 // AdmitBatch waits until a sender may read a batch in the class of ctx. Only elastic work on an overloaded machine waits.
 // Most of a batch's cost arises later and on other nodes, so each is charged one slice.
 func (s *Scheduler) AdmitBatch(ctx context.Context) error {
@@ -54,14 +49,4 @@ func (s *Scheduler) AdmitBatch(ctx context.Context) error {
 		return nil
 	}
 	return s.batches.waitForStart(ctx, &operation{isDeferred: true, cost: SliceDuration})
-}
-
-// BeginReplay waits until a follower may apply entries that it reads from its log, or until ctx ends. The caller
-// calls endReplay once they are applied. Only a node without users on an overloaded machine waits.
-func (s *Scheduler) BeginReplay(ctx context.Context) (endReplay func()) {
-	if s.saturation.getSlowdown() == 1 || s.hasUsers() || s.replays.waitForStart(WithClass(ctx, ClassRepair), &operation{}) != nil {
-		return func() {}
-	}
-	start := time.Now()
-	return func() { s.replays.endOperation(time.Since(start)) }
 }

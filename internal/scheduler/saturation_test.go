@@ -42,27 +42,6 @@ func TestBatchesWaitOnlyOnASaturatedMachine(t *testing.T) {
 	}
 }
 
-func TestReplayWaitsOnlyWithoutUsers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s, start := New(), time.Now()
-		s.saturation.observeLoad(saturatedMachineLoad)
-		s.replays.initialize(func() float64 { return 0.5 })
-		runReplays := func() {
-			for range testOperationCount {
-				endReplay := s.BeginReplay(t.Context())
-				time.Sleep(SliceDuration)
-				endReplay()
-			}
-		}
-		runReplays()
-		expectElapsed(t, "without users", start, 2*testOperationCount*SliceDuration)
-		s.idleAt.Store(int64(time.Hour))
-		start = time.Now()
-		runReplays()
-		expectElapsed(t, "with users", start, testOperationCount*SliceDuration)
-	})
-}
-
 func TestSaturationBoundsTheGovernorUntilItEnds(t *testing.T) {
 	s := newSchedulerWithBaseline(testBaseline)
 	runIntervals(s, time.Second, true, fixLatency(time.Second))

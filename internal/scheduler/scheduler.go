@@ -32,8 +32,8 @@ type Scheduler struct {
 	applyGovernor, writeGovernor, syncGovernor governor
 	isFlushBehind                              atomic.Bool
 
-	saturation       saturation
-	batches, replays timeShare // They follow saturation.
+	saturation saturation
+	batches    timeShare // It follows saturation.
 
 	network     *network
 	processors  timeShare
@@ -53,7 +53,6 @@ func New() *Scheduler {
 	s.network = newNetwork(s)
 	s.processors.initialize(s.getElasticProcessorCount, &s.applyGovernor, &s.writeGovernor)
 	s.batches.initialize(s.getBatchCapacity)
-	s.replays.initialize(s.getReplayCapacity)
 	return s
 }
 

@@ -21,16 +21,19 @@ const (
 	yieldPollInterval = 20 * time.Millisecond
 )
 
-// admitBatch waits until r may read its next batch, and returns the batch's class.
+// admitBatch waits until r may read the batch that starts at position, and returns the batch's class.
 // A backlog must not grow, so only the offers that exceed the entries added since the start of r are a drain's.
-func (w *worker) admitBatch(ctx context.Context, r *round, current pass) (scheduler.Class, error) {
+func (w *worker) admitBatch(ctx context.Context, r *round, current pass, position uint64) (scheduler.Class, error) {
+	if current == passRecords && r.to-r.from > maxSteadyRoundLength && w.options.GetConfiguration().GetPrimary() != w.cluster {
+		return w.admitCorrections(ctx, r, position)
+	}
 	for {
 		_, _, tail := w.Shard.GetDirtyRange()
 		addedCount := tail - r.to
 		switch {
 		case r.to-r.from <= maxSteadyRoundLength || r.offeredCount < addedCount:
 			return scheduler.ClassIngest, nil
-		case current == passRecords || !w.yieldsToDrain(r):
+		case current == passRecords && time.Since(r.startedAt) >= correctionDeadline || !w.yieldsToDrain(r):
 			return scheduler.ClassDrain, nil
 		case r.offeredCount < maxSteadyRoundLength+addedCount*yieldingCatchUpPercent/100: // The constant covers the offers in flight.
 			return scheduler.ClassIngest, nil

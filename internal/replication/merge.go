@@ -169,7 +169,7 @@ const floorObjectSize = 16 << 10
 
 // applyDrainFloor raises the class of a request that is within Settings.MinDrainRate, so that it does not yield to users.
 func (w *worker) applyDrainFloor(ctx context.Context, offerCount, byteCount int) context.Context {
-	if scheduler.GetClass(ctx) == scheduler.ClassDrain && w.drainFloor.AllowN(time.Now(), max(offerCount, byteCount/floorObjectSize)) {
+	if isBacklogClass(scheduler.GetClass(ctx)) && w.drainFloor.AllowN(time.Now(), max(offerCount, byteCount/floorObjectSize)) {
 		return scheduler.WithClass(ctx, scheduler.ClassIngest)
 	}
 	return ctx

@@ -37,6 +37,15 @@ type offerBatch struct {
 	answered chan struct{} // Closed when outcomes is set.
 }
 
+func (b *offerBatch) isAnswered() bool {
+	select {
+	case <-b.answered:
+		return true
+	default:
+		return false
+	}
+}
+
 // startBatch offers objects as batch, on a goroutine of r. If isPacked is set, their bodies take the packed route.
 // A batch with plain bodies overtakes no earlier one, because it may occupy a slow link, and answers are acknowledged in order.
 func (w *worker) startBatch(ctx context.Context, r *round, batch *offerBatch, reader *shard.DirtyReader, objects []shard.DirtyObject, isPacked bool) error {

@@ -146,6 +146,7 @@ func (s *Service) handleProbeReply(node topology.NodeID, payload []byte) {
 	}
 }
 
+// serveProbe also reports a leader that still replays its log. A pull then waits for that, where a read without one would be stale.
 func (s *Service) serveProbe(call *transport.Request) {
 	var query pullRequest
 	if _, err := query.UnmarshalMsg(call.Payload); err != nil {
@@ -157,7 +158,7 @@ func (s *Service) serveProbe(call *transport.Request) {
 		if group.GetID().IsControl() || !group.GetStatus().IsLeader {
 			continue
 		}
-		if w := s.runner.GetOrStartWorker(topology.ShardID(group.GetID())); w != nil && w.Shard.GetEpoch() >= query.Epoch && w.mayOffer() {
+		if w := s.runner.GetOrStartWorker(topology.ShardID(group.GetID())); w != nil && w.mayOffer() {
 			reply.LedShards = append(reply.LedShards, w.ID)
 		}
 	}

@@ -81,7 +81,7 @@ const (
 	largeBodyOmitted                 // Another pull has asked for it.
 )
 
-// probeReply lists the shards for which a node can serve the pulls of the probe's epoch.
+// probeReply lists the shards for which a node accepts pulls.
 type probeReply struct {
 	LedShards []topology.ShardID
 }

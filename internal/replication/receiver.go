@@ -60,7 +60,7 @@ func (w *worker) serveRequest(ctx context.Context, request []byte, handler reque
 	w.mutex.Lock()
 	w.peerShipped = object.MaxVersion(w.peerShipped, received.Shipped)
 	w.mutex.Unlock()
-	if received.Class == scheduler.ClassDrain {
+	if isBacklogClass(received.Class) {
 		w.options.Scheduler.ObserveDrain()
 	}
 	reply, err := handler(w, scheduler.WithClass(ctx, min(received.Class, scheduler.ClassMaintenance)), &received, payload)

@@ -51,7 +51,9 @@ type round struct {
 
 	// These belong to sendBatches.
 	taken        bitset.BitSet // By offset from from: the entries that an early pass has offered, in this round or with a result in an earlier one.
-	offeredCount uint64        // By passBodies and passFinal.
+	offeredCount uint64
+	// elasticCorrections holds the batches that admitCorrections has left elastic and not yet seen answered.
+	elasticCorrections []*offerBatch
 	// packedDispatch is closed once every batch so far on the packed route has its slots. It is nil before the first.
 	packedDispatch chan struct{}
 }
@@ -152,7 +154,7 @@ func (w *worker) sendPass(ctx context.Context, r *round, current pass, from uint
 	var readEpoch object.Epoch
 	var batch *offerBatch
 	for ; from < r.to; from = batch.end {
-		class, err := w.admitBatch(ctx, r, current)
+		class, err := w.admitBatch(ctx, r, current, from)
 		if err == nil {
 			err = w.options.Scheduler.AdmitBatch(scheduler.WithClass(ctx, class))
 		}
@@ -165,6 +167,9 @@ func (w *worker) sendPass(ctx context.Context, r *round, current pass, from uint
 			reader.Filter = r.makeFilter(current, func(entry *shard.DirtyEntry) { batch.skipped = append(batch.skipped, entry) })
 		}
 		batch = &offerBatch{pass: current, isSteady: r.isSteady, readEpoch: readEpoch, answered: make(chan struct{})}
+		if class == scheduler.ClassRepair {
+			r.elasticCorrections = append(r.elasticCorrections, batch)
+		}
 		isPacked, maxBodySize := w.selectOfferRoute()
 		objects, err := reader.Read(batchLength, maxBodySize)
 		if err != nil {
@@ -173,9 +178,7 @@ func (w *worker) sendPass(ctx context.Context, r *round, current pass, from uint
 		for index := 0; current != passFinal && index < len(objects); index++ {
 			r.taken.Set(uint(objects[index].Entry.Position - r.from))
 		}
-		if current != passRecords {
-			r.offeredCount += uint64(len(objects))
-		}
+		r.offeredCount += uint64(len(objects))
 		batch.end = reader.GetPosition()
 		select {
 		case r.batches <- batch:

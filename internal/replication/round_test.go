@@ -174,3 +174,29 @@ func TestLargeOverwritesDrainBeforeLargeNewKeys(t *testing.T) {
 		h.finishDrain()
 	})
 }
+
+func TestCorrectionsOfACatchUpYieldUntilTheDeadlineOfTheDrains(t *testing.T) {
+	runHarness(t, func(h *harness) {
+		const deleteCount = 2 * maxSteadyRoundLength
+		h.writeVersion = release.MaxClusterVersion
+		probeOfB := h.getWorker(clusterB).peerProbe
+		probeOfB <- struct{}{}
+		resumeA := h.suspendOffers(clusterA)
+		h.uploadObject("undrained", 8)
+		h.failOver()
+		for index := range deleteCount {
+			h.deleteObject(fmt.Sprint("catch-up/", index))
+		}
+		h.network.Heal()
+		<-probeOfB
+		for elapsed := time.Second; elapsed <= correctionDeadline+time.Second; elapsed += time.Second {
+			h.getWorker(clusterB).options.Scheduler.ObserveDrain()
+			time.Sleep(time.Second)
+			if backlog := h.getBacklog(clusterB); elapsed < correctionDeadline && backlog < deleteCount/3 || elapsed > correctionDeadline && backlog > 0 {
+				t.Errorf("the backlog of b is %d of %d deletes after %v, expected it to wait for %v", backlog, deleteCount, elapsed, correctionDeadline)
+			}
+		}
+		resumeA()
+		h.requireConvergence()
+	})
+}

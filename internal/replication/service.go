@@ -68,9 +68,11 @@ type Service struct {
 	builder    *builder.Service
 	linkShare  *linkshare.Service
 	drainFloor *rate.Limiter // Received offers that are merged however busy the node is.
-	retrySlots chan struct{} // One element per deferred entry that awaits a retry.
-	peers      *peerMonitor
-	counters   counters
+	// urgentCorrections limits the batches that admitCorrections makes urgent.
+	urgentCorrections *rate.Limiter
+	retrySlots        chan struct{} // One element per deferred entry that awaits a retry.
+	peers             *peerMonitor
+	counters          counters
 
 	context    context.Context
 	cancel     context.CancelFunc
@@ -82,12 +84,13 @@ type Service struct {
 // Start registers the handlers and runs a worker for each shard that the node leads.
 func Start(options Options) *Service {
 	s := &Service{
-		options:    options,
-		cluster:    options.Transport.GetSelf().GetSite(),
-		link:       options.Scheduler.NewLink(),
-		drainFloor: rate.NewLimiter(control.DefaultMinDrainRate, control.DefaultMinDrainRate),
-		peers:      newPeerMonitor(),
-		retrySlots: make(chan struct{}, maxRetryingEntries),
+		options:           options,
+		cluster:           options.Transport.GetSelf().GetSite(),
+		link:              options.Scheduler.NewLink(),
+		drainFloor:        rate.NewLimiter(control.DefaultMinDrainRate, control.DefaultMinDrainRate),
+		urgentCorrections: newUrgentCorrectionLimiter(),
+		peers:             newPeerMonitor(),
+		retrySlots:        make(chan struct{}, maxRetryingEntries),
 	}
 	s.builder = builder.Start(builder.Options{
 		Transport: options.Transport, Host: options.Host, Scheduler: options.Scheduler, Packs: options.Packs, GetConfiguration: options.GetConfiguration,

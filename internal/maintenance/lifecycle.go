@@ -124,8 +124,11 @@ func (l *lifecycleScanner) scanBucket(ctx context.Context, id object.BucketID) e
 			return nil
 		}
 		var expiries []shard.Expiry
+		var stepDuration time.Duration
 		err := l.options.Scheduler.RunSlice(ctx, func() (err error) {
+			start := time.Now()
 			expiries, err = scan.findExpiries(l.Shard, l.day*lifecycle.Day)
+			stepDuration = time.Since(start)
 			return err
 		})
 		if err == nil && len(expiries) > 0 {
@@ -136,6 +139,9 @@ func (l *lifecycleScanner) scanBucket(ctx context.Context, id object.BucketID) e
 		}
 		if l.scans[id] = &scan; scan.hasEnded() {
 			l.lifecycle.completedScans.Add(1)
+		}
+		if err := l.options.Scheduler.PauseScan(ctx, stepDuration); err != nil {
+			return err
 		}
 	}
 }

@@ -2,6 +2,7 @@ package rowstore
 
 import (
 	"context"
+	"time"
 )
 
 // RequestScrub starts a pass soon, because damage was found.
@@ -9,7 +10,7 @@ func (s *Store) RequestScrub() { s.scrubber.RequestPass() }
 
 // VerifyTable implements scrub.Tables. Scanning the rows makes Pebble verify its blocks.
 // A body that stays corrupt has been logged and counted, and is retried as a lost one.
-func (s *Store) VerifyTable(ctx context.Context, id uint32) error {
+func (s *Store) VerifyTable(ctx context.Context, id uint32, isUrgent bool) error {
 	s.mutex.Lock()
 	table := s.tables[id]
 	s.mutex.Unlock()
@@ -17,6 +18,7 @@ func (s *Store) VerifyTable(ctx context.Context, id uint32) error {
 		return nil
 	}
 	tree, isEvicted := table.active.Load(), map[uint32]bool{}
+	stepStart := time.Now()
 	return ignoreClosed(s.scanBodies(ctx, tree, func(page []KeyedRow) error {
 		for _, row := range page {
 			if segment := row.Body.Location.Segment; !isEvicted[segment] {
@@ -28,6 +30,10 @@ func (s *Store) VerifyTable(ctx context.Context, id uint32) error {
 			}
 			s.counters.scrubbedBytes.Add(uint64(row.Body.Location.Length))
 		}
-		return nil
+		if isUrgent {
+			return nil
+		}
+		defer func() { stepStart = time.Now() }()
+		return s.options.Scheduler.PauseScan(ctx, time.Since(stepStart))
 	}))
 }

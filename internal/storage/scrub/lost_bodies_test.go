@@ -24,12 +24,12 @@ func (f *failingTables) GetMetadata(key string) ([]byte, bool) {
 
 func (f *failingTables) SetMetadata(key string, value []byte) { f.metadata[key] = value }
 
-func (f *failingTables) VerifyTable(ctx context.Context, id uint32) error {
+func (f *failingTables) VerifyTable(ctx context.Context, id uint32, isUrgent bool) error {
 	if f.failureCount > 0 {
 		f.failureCount--
 		return errors.New("injected read error")
 	}
-	return f.testTables.VerifyTable(ctx, id)
+	return f.testTables.VerifyTable(ctx, id, isUrgent)
 }
 
 func TestRescanIsPendingUntilAWholePassEnds(t *testing.T) {

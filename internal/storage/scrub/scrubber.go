@@ -24,8 +24,8 @@ const (
 type Tables interface {
 	// ListTables returns the IDs in ascending order.
 	ListTables() []uint32
-	// VerifyTable reads every row of a table and, from the medium, every body that it has in the log.
-	VerifyTable(ctx context.Context, id uint32) error
+	// VerifyTable reads every row of a table and, from the medium, every body that it has in the log. Unless isUrgent, it pauses for users.
+	VerifyTable(ctx context.Context, id uint32, isUrgent bool) error
 	GetMetadata(key string) (value []byte, found bool)
 	SetMetadata(key string, value []byte)
 }
@@ -104,7 +104,7 @@ func (s *Scrubber) verifyNextTable(ctx context.Context, current position) error 
 	current.Progress = 1
 	for index, id := range ids {
 		if uint64(id) >= current.NextTable {
-			if err := s.options.Tables.VerifyTable(ctx, id); err != nil {
+			if err := s.options.Tables.VerifyTable(ctx, id, current.IsRequested); err != nil {
 				return err
 			}
 			current.NextTable, current.Progress = uint64(id)+1, float64(index+1)/float64(len(ids))

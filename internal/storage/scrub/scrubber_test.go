@@ -18,7 +18,7 @@ func (*testTables) ListTables() []uint32                 { return []uint32{0, 5,
 func (s *testTables) GetMetadata(string) ([]byte, bool)  { return s.position, true }
 func (s *testTables) SetMetadata(_ string, value []byte) { s.position = value }
 
-func (s *testTables) VerifyTable(_ context.Context, id uint32) error {
+func (s *testTables) VerifyTable(_ context.Context, id uint32, _ bool) error {
 	s.verified = append(s.verified, id)
 	return nil
 }

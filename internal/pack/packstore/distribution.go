@@ -118,10 +118,7 @@ func (d *distribution) sendFragments(ctx context.Context, indexes []int) {
 }
 
 // beginFragment implements FragmentAdmitter.
-func (d *distribution) beginFragment(ctx context.Context, node topology.NodeID) (admitPiece PieceAdmitter, end func(), err error) {
-	if d.remote != nil {
-		return d.remote.BeginFragment(ctx, node)
-	}
+func (d *distribution) beginFragment(_ context.Context, node topology.NodeID) (admitPiece PieceAdmitter, end func(), err error) {
 	return func(ctx context.Context, byteCount int) (func(error), error) {
 		credit, err := d.store.acquireCredit(ctx, node, byteCount)
 		return credit.Release, err

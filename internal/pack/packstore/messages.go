@@ -16,7 +16,7 @@ import (
 //msgp:replace topology.NodeID with:uint32
 //msgp:replace topology.ShardID with:uint32
 //msgp:replace scheduler.Class with:uint8
-//msgp:vartuple writeRequest repairRequest candidate pieceHeader buildRequest streamProgress readRequest deleteRequest nodeReport diskReport Targets target
+//msgp:vartuple writeRequest repairRequest candidate pieceHeader grantRequest buildRequest streamProgress readRequest deleteRequest nodeReport diskReport Targets target
 
 const (
 	// methodWrite opens a stream. Its reply is a diskReport, sent when the fragment is durable.
@@ -33,6 +33,12 @@ const (
 
 // methodBuildPieces carries a buildRequest and the description of its range. Its reply is empty unless the node has added those pieces to the stream.
 const methodBuildPieces transport.Method = 720
+
+// These come from the other cluster, from release.VersionSettledKeys. Each carries a grantRequest.
+const (
+	methodRequestGrant transport.Method = 630 + iota // It is answered when the fragment may be sent.
+	methodReturnGrant                                // Ends a request, or a grant that no stream will use.
+)
 
 // serviceTimeSize is the size of the little-endian nanoseconds that a read has spent at its disk.
 const serviceTimeSize = 8
@@ -88,6 +94,13 @@ type target struct {
 type pieceHeader struct {
 	Stream uint64
 	Offset int64
+}
+
+type grantRequest struct {
+	Pack     pack.ID
+	Encoding uint32
+	Class    scheduler.Class
+	Size     int64 // Of a fragment.
 }
 
 type buildRequest struct {

@@ -51,6 +51,8 @@ type Store struct {
 
 	hedging, bulkHedging hedgePolicy
 	incoming             incomingTable
+	grants               grantTable
+	inflow               *scheduler.Inflow
 	counters             counters
 
 	// repairMemory and layoutMemory bound the cells that the node rebuilds in scheduler.ClassRepair and in other classes.
@@ -91,6 +93,9 @@ func New(options Options) *Store {
 	s.slowWriters.stragglers, s.slowReaders.stragglers = map[stragglerKey]straggler{}, map[stragglerKey]straggler{}
 	s.hedging.minDelay, s.bulkHedging.minDelay = minHedgeDelay, minBulkHedgeDelay
 	s.incoming.streams = map[uint64]*incomingStream{}
+	s.inflow = options.Scheduler.NewInflow(func() int { return len(options.Disks.List()) })
+	options.Transport.Handle(methodRequestGrant, s.handleRequestGrant)
+	options.Transport.Handle(methodReturnGrant, s.handleReturnGrant)
 	options.Transport.Handle(methodWrite, s.handleWrite)
 	options.Transport.Handle(methodAppend, s.handleAppend)
 	options.Transport.Handle(methodAbort, s.handleAbort)

@@ -121,6 +121,9 @@ type incomingStream struct {
 	nextOffset int64
 	progressAt time.Time          // When the stream began, or the disk last took a piece.
 	taken      *transport.Request // Holds the piece that the disk is writing.
+	// writeTime is the time that the disk has spent on the stream, without that since takenAt, which is zero while it waits for a piece.
+	writeTime time.Duration
+	takenAt   time.Time
 }
 
 type receivedPiece struct {
@@ -137,6 +140,10 @@ func (s *Store) handleWrite(request *transport.Request) {
 	if write.Class == scheduler.ClassDrain && transport.AreInOppositeClusters(request.From, s.options.Transport.GetSelf()) {
 		s.options.Scheduler.ObserveDrain()
 	}
+	grant := s.grants.claimGrant(grantKey{write.Fragment.Pack, write.Fragment.Encoding})
+	if grant != nil { // It has yielded to users before it was sent.
+		write.Class = min(write.Class, scheduler.ClassIngest)
+	}
 	ctx, cancel := context.WithCancelCause(s.newContext(write.Class))
 	stream := &incomingStream{cancel: cancel, hasPiece: make(chan struct{}, 1), progressAt: time.Now()}
 	s.incoming.mutex.Lock()
@@ -145,6 +152,10 @@ func (s *Store) handleWrite(request *transport.Request) {
 	s.serveRequest(request, func() error {
 		endStream := func() { s.incoming.endStream(write.Stream, errStreamEnded) }
 		defer endStream()
+		isComplete := false
+		if grant != nil {
+			defer func() { s.grants.endGrant(grant, stream.sumWriteTime(), isComplete) }()
+		}
 		defer context.AfterFunc(request.GetContext(), endStream)()
 		d, release, err := s.options.Disks.Allocate(disk.Allocation{Size: uint64(write.Size), Disk: write.Disk, MayUseReserve: write.MayUseReserve, KeepsHeadroom: write.KeepsHeadroom})
 		if err != nil {
@@ -156,6 +167,7 @@ func (s *Store) handleWrite(request *transport.Request) {
 		if err := d.Write(ctx, write.Fragment, write.Size, receivePiece, write.DamagedOffsets...); err != nil {
 			return translateDiskError(err)
 		}
+		isComplete = true
 		request.Reply(codec.Encode(&diskReport{ID: id}))
 		return nil
 	})
@@ -229,13 +241,22 @@ func (t *incomingTable) receivePiece(ctx context.Context, stream *incomingStream
 func (t *incomingTable) takePiece(stream *incomingStream) (piece []byte, found bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	stream.writeTime, stream.takenAt = stream.sumWriteTime(), time.Time{}
 	if len(stream.pieces) == 0 {
 		return nil, false
 	}
+	stream.takenAt = time.Now()
 	piece, stream.taken, stream.pieces[0] = stream.pieces[0].data, stream.pieces[0].request, receivedPiece{}
 	stream.pieces, stream.progressAt = stream.pieces[1:], time.Now()
 	t.bufferedBytes -= len(piece)
 	return piece, true
+}
+
+func (s *incomingStream) sumWriteTime() time.Duration {
+	if s.takenAt.IsZero() {
+		return s.writeTime
+	}
+	return s.writeTime + time.Since(s.takenAt)
 }
 
 // endStream cancels a stream and frees its pieces, even if its disk is blocked.

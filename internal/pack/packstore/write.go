@@ -78,7 +78,11 @@ func (s *Store) writePack(ctx context.Context, id pack.ID, data []byte, options 
 			DataCount: uint8(placed.code.dataCount), CellSize: int64(len(cells[0])), Fragments: make([]pack.Fragment, len(cells)),
 		}
 		d := distribution{store: s, layout: &layout, cells: cells, placement: placed, strength: options.strength, replicas: options.replicas, failures: failures, remote: options.remote}
-		d.sendFragments(ctx, listIndexes(len(cells)))
+		if options.remote != nil {
+			d.sendRemoteFragments(ctx)
+		} else {
+			d.sendFragments(ctx, listIndexes(len(cells)))
+		}
 		if d.isSufficient() {
 			s.counters.writtenPacks.Add(1)
 			s.counters.writtenBytes.Add(uint64(size))

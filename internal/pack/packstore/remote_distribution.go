@@ -87,14 +87,15 @@ func (d *distribution) sendRemoteFragments(ctx context.Context) {
 	}
 }
 
-// updateRequests asks further nodes for a grant, or withdraws the requests if no fragment waits.
+// updateRequests withdraws the requests whose grants no fragment could use, and asks further nodes.
 func (r *remoteDistribution) updateRequests(ctx context.Context) {
-	if len(r.queuedIndexes) == 0 {
-		r.surplusCount = 0
-		for _, cancel := range r.requests {
+	for target, cancel := range r.requests {
+		if r.findQueuePosition(target) < 0 {
 			cancel()
 		}
-		return
+	}
+	if len(r.queuedIndexes) == 0 {
+		r.surplusCount = 0
 	}
 	for len(r.requests) < len(r.queuedIndexes)+r.surplusCount {
 		target, found := r.takeSpare()

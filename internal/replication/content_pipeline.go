@@ -147,13 +147,18 @@ func (w *worker) shipUntilMerged(ctx context.Context, s shipment, slots chan str
 	defer release()
 	s.throttle = throttle
 	var readFailures readFailureTimer
+	refusalCount := 0
 	for backoff := retryDelay; w.waitForPeer(ctx) == nil; backoff = min(2*backoff, maxShipmentBackoff) {
 		s.allowsPlaceholders = w.allowsPlaceholder(readFailures.getDuration())
 		record, outcome, err := w.attemptShipment(ctx, s)
 		readFailures.recordAttempt(err)
 		if err == nil {
 			<-slots
+			w.refusals.recordSuccess(refusalCount)
 			return record, outcome, nil
+		}
+		if refusalCount++; !isRefusal(err) {
+			refusalCount = 0
 		}
 		if !errors.Is(err, errWaiting) {
 			w.counters.shippingFailures.Add(1)
@@ -174,6 +179,9 @@ func (w *worker) shipUntilMerged(ctx context.Context, s shipment, slots chan str
 		}
 		<-slots
 		if err = wait.Sleep(ctx, backoff); err == nil {
+			err = w.refusals.waitForRetry(ctx, refusalCount)
+		}
+		if err == nil {
 			err = wait.AcquireSlot(ctx, slots)
 		}
 		<-w.retrySlots

@@ -3,7 +3,6 @@ package replication
 import (
 	"context"
 	"encoding/binary"
-	"errors"
 	"fmt"
 
 	"github.com/epochstore/epochstore/internal/multiraft"
@@ -17,7 +16,7 @@ import (
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
 )
 
-var errDiskFull = errors.New("the receiver's disk is full")
+var errDiskFull = transport.NewError(432, "the receiver's disk is full")
 
 // requestHandler serves the payload of a request from the peer.
 type requestHandler func(w *worker, ctx context.Context, received *header, payload []byte) (reply []byte, err error)

@@ -35,6 +35,7 @@ type worker struct {
 	packs                    packCollector
 	offerPacks, contentPacks packedRoute
 	shipments                *shipmentTable
+	refusals                 refusalPacer
 	pins                     *pinnedVersions
 	progress                 *progressMeter
 	peerProbe                chan struct{}                        // Held by the goroutine that probes an unreachable peer.
@@ -76,6 +77,7 @@ func (s *Service) newWorker(leader *maintenance.Leader) *worker {
 		unitThrottles:    unitThrottleTable{throttles: map[object.Key]*unitThrottle{}},
 		shipmentWarnings: rate.Sometimes{First: 64, Interval: time.Second},
 		shipments:        newShipmentTable(),
+		refusals:         newRefusalPacer(),
 		pins:             newPinnedVersions(),
 		progress:         newProgressMeter(),
 	}

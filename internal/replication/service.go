@@ -86,7 +86,6 @@ func Start(options Options) *Service {
 	s := &Service{
 		options:           options,
 		cluster:           options.Transport.GetSelf().GetSite(),
-		link:              options.Scheduler.NewLink(),
 		drainFloor:        rate.NewLimiter(control.DefaultMinDrainRate, control.DefaultMinDrainRate),
 		urgentCorrections: newUrgentCorrectionLimiter(),
 		peers:             newPeerMonitor(),
@@ -95,6 +94,7 @@ func Start(options Options) *Service {
 	s.builder = builder.Start(builder.Options{
 		Transport: options.Transport, Host: options.Host, Scheduler: options.Scheduler, Packs: options.Packs, GetConfiguration: options.GetConfiguration,
 	})
+	s.link = s.builder.NewLink()
 	s.linkShare = linkshare.Start(linkshare.Options{
 		Transport: options.Transport, Router: options.Router, Link: s.link, Meter: s.builder.GetLinkMeter(),
 		ShardCount: options.GetConfiguration().ShardCount, ListHelpers: s.listLinkHelpers,

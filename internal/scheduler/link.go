@@ -1,6 +1,9 @@
 package scheduler
 
-import "context"
+import (
+	"context"
+	"time"
+)
 
 // Traffic is a kind of message on the link to the other cluster.
 type Traffic uint8
@@ -23,7 +26,8 @@ func (t Traffic) getQueueClass() Class { return ClassUrgent + Class(t) }
 // Link is the Resource of the connections to the other cluster. TrafficRecords precedes the bodies, except that
 // one piece of those follows priorityRatio messages. The kinds of bodies share the rest by bytes, so that none starves.
 type Link struct {
-	resource *Resource
+	resource         *Resource
+	observeRoundTrip func(time.Duration)
 
 	// These are guarded by the mutex of resource.
 	// finishTimes holds the virtual time at which each kind's last piece ends. It advances by byteCosts per byte.
@@ -31,13 +35,22 @@ type Link struct {
 	// virtualTime is the start of the latest piece. No later piece starts before it, so an idle kind saves no credit.
 	virtualTime    int64
 	overtakenCount int // The messages of TrafficRecords that have overtaken the waiting bodies.
+	recentMinimum  RecentMinimum
 }
 
-// NewLink returns an idle link.
-func (s *Scheduler) NewLink() *Link {
-	l := &Link{resource: s.NewResource()}
-	l.resource.policy, l.resource.recentMinimum = l, new(RecentMinimum)
+// NewLink returns an idle link. observeRoundTrip receives the round trip of each whole piece, and must not call the link.
+func (s *Scheduler) NewLink(observeRoundTrip func(time.Duration)) *Link {
+	l := &Link{resource: s.NewResource(), observeRoundTrip: observeRoundTrip}
+	l.resource.policy, l.resource.filterRoundTrip = l, l.filterRoundTripLocked
 	return l
+}
+
+// filterRoundTripLocked returns the round trip that the window follows after a piece of byteCount bytes.
+func (l *Link) filterRoundTripLocked(roundTrip time.Duration, byteCount int64) time.Duration {
+	if byteCount >= minWindow/2 {
+		l.observeRoundTrip(roundTrip)
+	}
+	return l.recentMinimum.AddSample(roundTrip, filteredRoundTripCount*l.resource.baseRoundTrip)
 }
 
 // BeginTransfer is Resource.BeginTransfer for a message of the given traffic. It ignores the class of ctx.

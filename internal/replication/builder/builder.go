@@ -22,7 +22,6 @@ import (
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/pack"
-	"github.com/epochstore/epochstore/internal/pack/disk"
 	"github.com/epochstore/epochstore/internal/pack/packstore"
 	"github.com/epochstore/epochstore/internal/pack/packwriter"
 	"github.com/epochstore/epochstore/internal/scheduler"
@@ -82,7 +81,8 @@ type Service struct {
 
 // Start registers the handler of a node's builder.
 func Start(options Options) *Service {
-	s := &Service{options: options, probeLink: options.Scheduler.NewLink(), jobSlots: make(chan struct{}, maxRunningJobs)}
+	s := &Service{options: options, jobSlots: make(chan struct{}, maxRunningJobs)}
+	s.probeLink = s.NewLink()
 	s.context, s.cancel = context.WithCancel(context.Background())
 	options.Transport.Handle(methodBuildPack, s.serveJob)
 	return s
@@ -98,6 +98,11 @@ func (s *Service) Close() {
 
 // GetLinkMeter returns the meter of the node's share of the link.
 func (s *Service) GetLinkMeter() *LinkMeter { return &s.meter }
+
+// NewLink returns an idle link whose round trips the meter observes.
+func (s *Service) NewLink() *scheduler.Link {
+	return s.options.Scheduler.NewLink(s.meter.observeRoundTrip)
+}
 
 // GetBuiltCount returns the number of packs that the node has written to the other cluster.
 func (s *Service) GetBuiltCount() uint64 { return s.builtCount.Load() }
@@ -236,7 +241,7 @@ type nodePath struct {
 func (s *Service) getPath(node topology.NodeID) *nodePath {
 	path, found := s.paths.Load(node)
 	if !found {
-		path, _ = s.paths.LoadOrStore(node, &nodePath{node: node, link: s.options.Scheduler.NewLink(), turn: make(chan struct{}, 1)})
+		path, _ = s.paths.LoadOrStore(node, &nodePath{node: node, link: s.NewLink(), turn: make(chan struct{}, 1)})
 	}
 	return path.(*nodePath)
 }
@@ -250,11 +255,6 @@ func (s *Service) admitPiece(ctx context.Context, path *nodePath, byteCount int)
 	if err != nil {
 		return nil, err
 	}
-	_, releaseCredit, err := transfer.AdmitPiece(ctx, byteCount) // A piece of a fragment is too small to be divided.
-	start := time.Now()
-	return func(err error) {
-		if releaseCredit(err); err == nil && byteCount == disk.PieceSize {
-			s.meter.observeRoundTrip(time.Since(start))
-		}
-	}, err
+	_, release, err = transfer.AdmitPiece(ctx, byteCount) // A piece of a fragment is too small to be divided.
+	return release, err
 }

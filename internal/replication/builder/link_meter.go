@@ -33,10 +33,14 @@ const (
 	ampleRate = 40 << 20
 	// minAmpleBytes is the traffic in a period from which an idle link is evidence.
 	minAmpleBytes = 4 << 20
-	// The window keeps a queue of half a round trip on a full link, which delays every piece of a fragment. A stalled node
-	// delays only some, so each piece counts with the shortest round trip of the last filteredRoundTripCount. A link is not
-	// the limit if a period has minPieceCount pieces, and minUnqueuedShare are within unqueuedFactor times the shortest of all.
-	minUnqueuedShare, minPieceCount, unqueuedFactor, filteredRoundTripCount = 0.25, 32, 1.25, 4
+	// Bodies also wait while a window grows, or shrinks for a stalled node. Only a full link has a queue, of half a round trip, which
+	// delays every piece. So a piece is unqueued if the shortest of the last filteredRoundTripCount round trips is within unqueuedFactor times the shortest of all.
+	unqueuedFactor, filteredRoundTripCount = 1.25, 4
+	// A busy link is ample if this share of a period's pieces is unqueued. Plain bodies leave even a full link idle at times, so they need more.
+	minUnqueuedShare, minUnqueuedPlainShare = 0.25, 0.9
+	// A period with fewer than minPieceCount round trips is extended, up to maxPeriod. It never shows a busy link to be ample.
+	minPieceCount = 32
+	maxPeriod     = 2 * meterPeriod
 	// minWaitingNodeCount is the number of nodes whose fragments must wait at once. Fewer may be slow themselves.
 	minWaitingNodeCount = 3
 )
@@ -51,7 +55,8 @@ type LinkMeter struct {
 	periodStart, updatedAt time.Time
 	busyTime               time.Duration
 	byteCount              int64
-	roundTrips             []time.Duration // Of the period's pieces of fragments.
+	roundTrips             []time.Duration // Of the period's pieces.
+	hasPlainBodies         bool            // In the period.
 	shortestRoundTrip      time.Duration
 	recentMinimum          scheduler.RecentMinimum
 
@@ -68,7 +73,7 @@ func (m *LinkMeter) SetEpoch(epoch object.Epoch) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.epoch != epoch {
-		m.epoch, m.state, m.byteCount, m.fastAt = epoch, LinkUnmeasured, 0, time.Time{}
+		m.epoch, m.state, m.byteCount, m.fastAt, m.shortestRoundTrip = epoch, LinkUnmeasured, 0, time.Time{}, 0
 	}
 }
 
@@ -121,11 +126,13 @@ func (m *LinkMeter) recordChange(node topology.NodeID, waitingChange int, admitt
 		delete(m.waitingCounts, node)
 	}
 	m.byteCount += admittedBytes
+	m.hasPlainBodies = m.hasPlainBodies || node == 0 && admittedBytes > 0
 }
 
 func (m *LinkMeter) observeRoundTrip(roundTrip time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.advanceLocked() // Records may use the link for long without any body.
 	m.shortestRoundTrip = min(cmp.Or(m.shortestRoundTrip, roundTrip), roundTrip)
 	m.roundTrips = append(m.roundTrips, m.recentMinimum.AddSample(roundTrip, filteredRoundTripCount*m.shortestRoundTrip))
 }
@@ -138,7 +145,11 @@ func (m *LinkMeter) hasUnqueuedPiecesLocked() bool {
 			unqueuedCount++
 		}
 	}
-	return len(m.roundTrips) >= minPieceCount && float64(unqueuedCount) >= minUnqueuedShare*float64(len(later))
+	minShare := minUnqueuedShare
+	if m.hasPlainBodies {
+		minShare = minUnqueuedPlainShare
+	}
+	return len(m.roundTrips) >= minPieceCount && float64(unqueuedCount) >= minShare*float64(len(later))
 }
 
 // advanceLocked accounts for the time since its last call, and evaluates a period that has ended.
@@ -148,13 +159,13 @@ func (m *LinkMeter) advanceLocked() {
 		m.busyTime += now.Sub(m.updatedAt)
 	}
 	if m.updatedAt = now; m.byteCount == 0 { // A period begins with its first bytes, so a cut link is not a slow one.
-		m.periodStart, m.busyTime = now, 0
+		m.beginPeriodLocked(now)
 		if m.state == LinkScarce && len(m.waitingCounts) > 0 { // One body can take many periods.
 			m.measuredAt = now
 		}
 	}
 	elapsed := now.Sub(m.periodStart)
-	if elapsed < meterPeriod && m.byteCount < ampleRate {
+	if m.byteCount < ampleRate && (elapsed < meterPeriod || elapsed < maxPeriod && len(m.roundTrips) < minPieceCount) {
 		return
 	}
 	m.previousRate, m.rate = m.rate, float64(m.byteCount)/elapsed.Seconds()
@@ -162,12 +173,16 @@ func (m *LinkMeter) advanceLocked() {
 	switch {
 	case m.rate >= ampleRate:
 		m.state, m.measuredAt, m.fastAt = LinkAmple, now, now
-	case m.hasUnqueuedPiecesLocked(), isBusy && now.Sub(m.fastAt) < stateLifetime:
+	case isBusy && (m.hasUnqueuedPiecesLocked() || now.Sub(m.fastAt) < stateLifetime):
 		m.state, m.measuredAt = LinkAmple, now
 	case isBusy:
 		m.state, m.measuredAt = LinkScarce, now
 	case m.byteCount >= minAmpleBytes && elapsed < stateLifetime:
 		m.state, m.measuredAt = LinkAmple, now
 	}
-	m.periodStart, m.busyTime, m.byteCount, m.roundTrips = now, 0, 0, m.roundTrips[:0]
+	m.beginPeriodLocked(now)
+}
+
+func (m *LinkMeter) beginPeriodLocked(now time.Time) {
+	m.periodStart, m.busyTime, m.byteCount, m.roundTrips, m.hasPlainBodies = now, 0, 0, m.roundTrips[:0], false
 }

@@ -21,8 +21,9 @@ const (
 // refusalPacer limits the retries of all of a shard's content that the peer has refused, as it does on full disks.
 // A backoff for each object would still send thousands of bodies in every period. It is safe for concurrent use.
 type refusalPacer struct {
-	turn    chan struct{} // Held by the first waiter.
-	permits chan struct{}
+	turn     chan struct{} // Held by the first waiter.
+	permits  chan struct{}
+	probedAt time.Time // Guarded by turn.
 }
 
 func newRefusalPacer() refusalPacer {
@@ -35,7 +36,7 @@ func isRefusal(err error) bool {
 }
 
 // waitForRetry waits until a shipment that the peer has refused refusalCount times in a row may be repeated.
-func (p refusalPacer) waitForRetry(ctx context.Context, refusalCount int) error {
+func (p *refusalPacer) waitForRetry(ctx context.Context, refusalCount int) error {
 	if refusalCount < minPacedRefusalCount {
 		return nil
 	}
@@ -45,14 +46,15 @@ func (p refusalPacer) waitForRetry(ctx context.Context, refusalCount int) error 
 	defer func() { <-p.turn }()
 	select {
 	case <-p.permits:
-	case <-time.After(refusalProbeInterval):
+	case <-time.After(refusalProbeInterval - time.Since(p.probedAt)):
+		p.probedAt = time.Now()
 	case <-ctx.Done():
 	}
 	return ctx.Err()
 }
 
 // recordSuccess follows the shipment of content that had been refused refusalCount times in a row.
-func (p refusalPacer) recordSuccess(refusalCount int) {
+func (p *refusalPacer) recordSuccess(refusalCount int) {
 	for index := 0; refusalCount >= minPacedRefusalCount && index < permitsPerSuccess; index++ {
 		wait.Notify(p.permits)
 	}

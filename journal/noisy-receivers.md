@@ -30,7 +30,7 @@ It has no network limit, no repairs, and packs of a ninth of the size with the r
 | The same with the fourth power of the delay | 426 | 9.7% | 12.1 |
 
 Delays that ride on the replies to pieces would need no probes, but a builder would learn of an avoided node only by writing to it, and 40 builders doing so keep it full. That was not built.
-Five nodes have no spare, so this change has not run on separate machines.
+Five nodes have no spare, so this change never ran on separate machines. [Grants](fragment-grants.md) replaced the probes, and kept the spare.
 
 ## Telling stalls from a full link
 

@@ -287,3 +287,32 @@ func TestAnotherReplicaBuildsThePackOfAHelperThatFails(t *testing.T) {
 		})
 	}
 }
+
+func TestAnotherReplicaBuildsThePackOfAStalledBuilder(t *testing.T) {
+	const stallDuration = 30 * time.Second
+	for name, isLeader := range map[string]bool{"leader": true, "helper": false} {
+		t.Run(name, func(t *testing.T) {
+			runHarness(t, func(h *harness) {
+				leader, _ := h.findLeader(clusterA)
+				stalled := h.nodes[slices.IndexFunc(h.nodes, func(node *testNode) bool { return node.id.GetSite() == clusterA && (node == leader) == isLeader })]
+				var stallCount atomic.Int32
+				h.beforeRemoteWrite.Store(new(func(node topology.NodeID, _ []byte) error {
+					if node == stalled.id {
+						stallCount.Add(1)
+						time.Sleep(stallDuration)
+					}
+					return nil
+				}))
+				h.startDrain(func() { h.uploadObjects("thumbnail", 6*bodiesPerPack, maxAttachedBodySize) })
+				start := time.Now()
+				h.waitUntil("the backlog has drained", func() bool { return h.getBacklog(clusterA) == 0 })
+				elapsed := time.Since(start)
+				if _, receiverCount := h.countPacks(clusterB); elapsed > stallDuration/2 || stallCount.Load() == 0 || receiverCount > 0 {
+					t.Errorf("the drain took %v with %d stalled jobs and %d packs built by b, expected at most %v, at least 1, and 0", elapsed, stallCount.Load(), receiverCount, stallDuration/2)
+				}
+				time.Sleep(stallDuration)
+				h.requireConvergence()
+			})
+		})
+	}
+}

@@ -1,12 +1,10 @@
 package builder
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/base/codec"
@@ -15,85 +13,28 @@ import (
 )
 
 const (
-	// helperCostFactor favours the leader, which knows where its bodies are. Another replica must look them up.
-	helperCostFactor = 1.5
-	// durationSampleWeight is the weight of one job in the estimate of a node's duration.
-	durationSampleWeight = 0.5
-	// sampleLifetime is the time after which another replica gets one job, to show its current speed.
-	sampleLifetime = 3 * time.Second
-	// minDuration stands for an unknown duration.
-	minDuration = 100 * time.Millisecond
-	// failureCost is the duration that a failed job counts as.
-	failureCost = time.Minute
+	// maxAttemptCount lets each replica try once. Each attempt encrypts with other keys, so it needs a reservation of its own.
+	maxAttemptCount  = 3
+	latePollInterval = 50 * time.Millisecond
 )
 
-// loadTable holds what this node knows about the builders of its cluster. The zero value is empty.
-type loadTable struct {
-	mutex sync.Mutex
-	loads map[topology.NodeID]*nodeLoad
+var errHelperFailed = errors.New("cannot build a pack")
+
+// packRace builds one pack. If its builder fails or is late, another replica builds it too, and the first result counts.
+type packRace struct {
+	*Collector
+	shared *sharedPack
+	// untried holds the replicas without an attempt.
+	untried      []topology.NodeID
+	latest       assignment
+	runningCount int
+	results      chan attemptResult
+	numbers      []uint64 // Of all reservations.
 }
 
-type nodeLoad struct {
-	jobCount   int           // Assigned by this node, and not finished.
-	duration   time.Duration // Of a full pack; zero before the first.
-	sampledAt  time.Time
-	progressAt time.Time // When a job last ended, or was assigned to the idle node.
-}
-
-// estimateDuration returns the seconds that the node's next job will take at least.
-func (l *nodeLoad) estimateDuration() float64 {
-	duration := max(l.duration, minDuration)
-	if l.jobCount > 0 {
-		duration = max(duration, time.Since(l.progressAt))
-	}
-	return duration.Seconds()
-}
-
-// assignJob adds a job to the one of candidates that should finish it first. self is preferred.
-func (t *loadTable) assignJob(self topology.NodeID, candidates []topology.NodeID) topology.NodeID {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.loads == nil {
-		t.loads = map[topology.NodeID]*nodeLoad{}
-	}
-	for _, node := range candidates {
-		t.loads[node] = cmp.Or(t.loads[node], new(nodeLoad))
-	}
-	own := cmp.Or(t.loads[self], new(nodeLoad))
-	estimateCost := func(node topology.NodeID) float64 {
-		load := t.loads[node]
-		if own.duration > 0 && load.jobCount == 0 && time.Since(load.sampledAt) > sampleLifetime {
-			return 0
-		}
-		cost := load.estimateDuration()
-		if node != self {
-			cost *= helperCostFactor
-		}
-		if node != self || load.duration == 0 { // A duration includes the wait for other jobs, so the count only spreads a burst.
-			cost *= 1 + float64(load.jobCount)/maxRunningJobs
-		}
-		return cost
-	}
-	chosen := slices.MinFunc(candidates, func(x, y topology.NodeID) int { return cmp.Compare(estimateCost(x), estimateCost(y)) })
-	if t.loads[chosen].jobCount++; t.loads[chosen].jobCount == 1 {
-		t.loads[chosen].progressAt = time.Now()
-	}
-	return chosen
-}
-
-// endJob removes a job from node. A zero duration is no sample.
-func (t *loadTable) endJob(node topology.NodeID, duration time.Duration) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	load := t.loads[node]
-	if load.jobCount, load.progressAt = load.jobCount-1, time.Now(); duration == 0 {
-		return
-	}
-	if time.Since(load.sampledAt) > sampleLifetime {
-		load.duration = duration
-	}
-	load.duration += time.Duration(durationSampleWeight * float64(duration-load.duration))
-	load.sampledAt = time.Now()
+type attemptResult struct {
+	result
+	err error
 }
 
 // listCandidates returns the replicas of a shard that are not marked slow, or else this node.
@@ -108,37 +49,101 @@ func (s *Service) listCandidates(id topology.ShardID) []topology.NodeID {
 	return candidates
 }
 
-// buildPack runs a job on one of its shard's replicas. isFull says that its duration is comparable with others'.
-func (s *Service) buildPack(ctx context.Context, requested *job, isFull bool) (built result, err error) {
-	self := s.options.Transport.GetSelf()
-	candidates := []topology.NodeID{self}
-	if isFull {
-		candidates = s.listCandidates(requested.Shard)
+func (r *packRace) reservePack(ctx context.Context) (Reservation, error) {
+	reservation, err := r.peer.ReservePack(ctx)
+	if err == nil {
+		r.numbers = append(r.numbers, reservation.Number)
 	}
-	node, start := s.loads.assignJob(self, candidates), time.Now()
+	return reservation, err
+}
+
+// buildPack returns the first result of a builder. The sealed pack's first attempt uses reservation.
+func (r *packRace) buildPack(ctx context.Context, reservation Reservation) (result, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	r.untried, r.results = r.service.listCandidates(r.shard), make(chan attemptResult, maxAttemptCount)
+	err := r.startAttempt(ctx, reservation)
+	ticker := time.NewTicker(latePollInterval)
+	defer ticker.Stop()
+	for r.runningCount > 0 {
+		select {
+		case ended := <-r.results:
+			if r.runningCount, err = r.runningCount-1, ended.err; err == nil && (ended.Pack != nil || r.runningCount == 0) {
+				return ended.result, nil
+			}
+			if !errors.Is(err, errHelperFailed) || r.runningCount > 0 || !r.mayRetry() || ctx.Err() != nil {
+				continue
+			}
+			r.recordFailure(err)
+		case <-ticker.C:
+			if len(r.results) > 0 || !r.mayRetry() || !r.service.loads.isLate(r.latest, r.untried) {
+				continue
+			}
+		}
+		if reservation, err = r.reservePack(ctx); err != nil {
+			r.untried = nil
+		} else if len(r.results) == 0 {
+			err = r.startAttempt(ctx, reservation)
+		}
+	}
+	return result{}, err
+}
+
+func (r *packRace) mayRetry() bool {
+	return len(r.untried) > 0 && len(r.numbers) < maxAttemptCount && r.service.meter.GetState() != LinkScarce
+}
+
+// startAttempt waits for a builder, and starts the job there.
+func (r *packRace) startAttempt(ctx context.Context, reservation Reservation) error {
+	s := r.service
+	assigned, err := s.loads.assignJob(ctx, s.options.Transport.GetSelf(), r.untried, len(r.numbers) > 1)
+	if err != nil {
+		return err
+	}
+	r.latest, r.untried = assigned, slices.DeleteFunc(r.untried, func(node topology.NodeID) bool { return node == assigned.node })
+	requested, isFull := r.shared.job, r.shared.isFull()
+	requested.Reservation = reservation
+	isStarted := s.startGoroutine(func() {
+		built, err := s.runAssignedJob(ctx, assigned, &requested, isFull)
+		r.results <- attemptResult{built, err}
+	})
+	if !isStarted {
+		s.loads.endJob(assigned, 0)
+		return transport.ErrClosed
+	}
+	r.runningCount++
+	return nil
+}
+
+// runAssignedJob runs a job on its builder. isFull says that its duration is comparable with others'.
+func (s *Service) runAssignedJob(ctx context.Context, assigned assignment, requested *job, isFull bool) (built result, err error) {
+	isOwn := assigned.node == s.options.Transport.GetSelf()
 	jobContext, cancel := context.WithTimeout(ctx, jobTimeout)
 	defer cancel()
-	if node == self {
+	if isOwn {
 		built, err = s.runJob(jobContext, requested)
-	} else if built, err = s.delegateJob(jobContext, node, requested); err != nil {
-		err = fmt.Errorf("%w on node %s: %w", errHelperFailed, node, err)
+	} else if built, err = s.delegateJob(jobContext, assigned.node, requested); err != nil {
+		err = fmt.Errorf("%w on node %s: %w", errHelperFailed, assigned.node, err)
 	}
-	switch {
-	case !isFull || ctx.Err() != nil || node == self && errors.Is(err, errLinkScarce):
-		s.loads.endJob(node, 0)
-	case node != self && (err != nil || built.Pack == nil): // One that fails at once would otherwise get every job. One that lags finds no body.
-		s.loads.endJob(node, failureCost)
+	switch duration := max(time.Since(assigned.startedAt), 1); {
+	case ctx.Err() != nil:
+		s.loads.abandonJob(assigned)
+	case isOwn && err != nil:
+		s.loads.endJob(assigned, 0)
+	case !isOwn && (err != nil || built.Pack == nil): // One that fails at once would otherwise get every job. One that lags finds no body.
+		s.loads.endJob(assigned, failureCost)
+	case isFull:
+		s.loads.endJob(assigned, duration)
 	default:
-		s.loads.endJob(node, max(time.Since(start), 1))
+		s.loads.endJob(assigned, 0)
 	}
 	return built, err
 }
 
-var errHelperFailed = errors.New("cannot build a pack")
-
 func (s *Service) delegateJob(ctx context.Context, node topology.NodeID, requested *job) (result, error) {
 	reply, err := s.options.Transport.Call(ctx, node, transport.LaneBackground, methodBuildPack, codec.Encode(requested))
 	if err != nil {
+		s.options.Transport.Send(node, transport.LaneBackground, methodCancelJob, codec.Encode(new(requested.getID())))
 		return result{}, err
 	}
 	return decodeResult(requested, reply)

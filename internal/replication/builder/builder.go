@@ -64,11 +64,12 @@ type Options struct {
 
 // Service builds packs on one node, and assigns the jobs of the shards that the node leads.
 type Service struct {
-	options  Options
-	meter    LinkMeter
-	loads    loadTable
-	jobSlots chan struct{}
-	paths    sync.Map // From topology.NodeID to *nodePath.
+	options    Options
+	meter      LinkMeter
+	loads      loadTable
+	jobSlots   chan struct{}
+	servedJobs sync.Map // From jobID to the context.CancelFunc of another node's job.
+	paths      sync.Map // From topology.NodeID to *nodePath.
 	// probeLink replaces the links of paths until the link is known to be ample. Their smallest windows together would flood a slow one.
 	probeLink  *scheduler.Link
 	builtCount atomic.Uint64
@@ -85,6 +86,7 @@ func Start(options Options) *Service {
 	s.probeLink = s.NewLink()
 	s.context, s.cancel = context.WithCancel(context.Background())
 	options.Transport.Handle(methodBuildPack, s.serveJob)
+	options.Transport.Handle(methodCancelJob, s.cancelJob)
 	return s
 }
 
@@ -119,23 +121,36 @@ func (s *Service) startGoroutine(function func()) bool {
 }
 
 func (s *Service) serveJob(request *transport.Request) {
+	requested, err := decodeJob(request.Payload)
+	if err != nil {
+		request.ReplyError(err)
+		return
+	}
+	ctx, cancel := context.WithTimeout(s.context, jobTimeout)
+	s.servedJobs.Store(requested.getID(), cancel)
 	isStarted := s.startGoroutine(func() {
-		ctx, cancel := context.WithTimeout(s.context, jobTimeout)
+		defer s.servedJobs.Delete(requested.getID())
 		defer cancel()
 		defer context.AfterFunc(request.GetContext(), cancel)()
-		requested, err := decodeJob(request.Payload)
-		var built result
-		if err == nil {
-			built, err = s.runJob(ctx, requested)
-		}
-		if err != nil {
+		if built, err := s.runJob(ctx, requested); err != nil {
 			request.ReplyError(err)
 		} else {
 			request.Reply(codec.Encode(&built))
 		}
 	})
 	if !isStarted {
+		cancel()
 		request.ReplyError(transport.ErrClosed)
+	}
+}
+
+func (s *Service) cancelJob(request *transport.Request) {
+	var id jobID
+	if _, err := id.UnmarshalMsg(request.Payload); err != nil {
+		return
+	}
+	if cancel, found := s.servedJobs.Load(id); found {
+		cancel.(context.CancelFunc)()
 	}
 }
 

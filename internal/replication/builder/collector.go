@@ -22,8 +22,6 @@ const (
 	idleTimeout = 25 * time.Millisecond
 	// retryDelay is how long a collector is unavailable after a pack has failed.
 	retryDelay = 2 * time.Second
-	// maxAttemptCount lets the leader build a pack after both of its helpers have failed.
-	maxAttemptCount = 3
 	// releaseTimeout bounds the attempts to release a pack. The peer does so itself after packwriter.HoldTimeout.
 	releaseTimeout, releaseInterval = time.Minute, 500 * time.Millisecond
 )
@@ -157,29 +155,26 @@ func (c *Collector) openPackLocked(class scheduler.Class) {
 
 // runPack ships shared when it is due, and releases it once ctx ends. The reservation overlaps with the filling.
 func (c *Collector) runPack(ctx context.Context, shared *sharedPack) {
-	dueAt := time.Now().Add(maxPackAge)
-	var numbers []uint64
-	for range maxAttemptCount { // Each attempt encrypts with other keys, so it needs a number of its own.
-		reservation, err := c.peer.ReservePack(ctx)
-		if err != nil {
-			dueAt = time.Time{}
-		} else {
-			numbers = append(numbers, reservation.Number)
-		}
-		if c.waitUntilSealed(shared, dueAt); err == nil {
-			shared.job.Reservation = reservation
-			shared.extents, err = c.shipPack(ctx, shared)
-		}
-		if err == nil || ctx.Err() != nil {
-			break
-		}
-		if c.recordFailure(err); !errors.Is(err, errHelperFailed) || c.service.meter.GetState() == LinkScarce {
-			break
-		}
+	dueAt, race := time.Now().Add(maxPackAge), packRace{Collector: c, shared: shared}
+	reservation, err := race.reservePack(ctx)
+	if err != nil {
+		dueAt = time.Time{}
+	}
+	var built result
+	if c.waitUntilSealed(shared, dueAt); err == nil {
+		built, err = race.buildPack(ctx, reservation)
+	}
+	if err == nil && built.Pack != nil {
+		err = c.peer.CommitPack(ctx, built.Pack)
+	}
+	if err == nil {
+		shared.extents = built.Extents
+	} else if ctx.Err() == nil {
+		c.recordFailure(err)
 	}
 	shared.job.Bodies = nil
 	close(shared.finished)
-	for _, number := range numbers {
+	for _, number := range race.numbers {
 		c.releasePack(ctx, number)
 	}
 }
@@ -196,17 +191,6 @@ func (c *Collector) waitUntilSealed(shared *sharedPack, dueAt time.Time) {
 		c.mutex.Lock()
 	}
 	c.sealPackLocked(shared)
-}
-
-func (c *Collector) shipPack(ctx context.Context, shared *sharedPack) ([]pack.Extent, error) {
-	built, err := c.service.buildPack(ctx, &shared.job, shared.isFull())
-	if err == nil && built.Pack != nil {
-		err = c.peer.CommitPack(ctx, built.Pack)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return built.Extents, nil
 }
 
 func (c *Collector) recordFailure(err error) {

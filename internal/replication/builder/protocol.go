@@ -15,10 +15,13 @@ import (
 //msgp:limit arrays:65536
 //msgp:replace scheduler.Class with:uint8
 //msgp:replace topology.ShardID with:uint32
-//msgp:vartuple Reservation job result
+//msgp:vartuple Reservation job jobID result
 
 // methodBuildPack goes to another replica of the job's shard. It carries a job, and the reply is a result.
 const methodBuildPack transport.Method = 440
+
+// methodCancelJob follows a methodBuildPack whose result is no longer needed. It carries a jobID.
+const methodCancelJob transport.Method = 432
 
 // errLinkScarce ends a job whose bodies would cross the link sooner without their parity.
 var errLinkScarce = transport.NewError(440, "the link to the other cluster is too slow for fragments")
@@ -36,6 +39,13 @@ type job struct {
 	Class       scheduler.Class
 	Bodies      []shard.BodyLocator
 }
+
+type jobID struct {
+	Shard  topology.ShardID
+	Number uint64 // Of the reservation.
+}
+
+func (j *job) getID() jobID { return jobID{j.Shard, j.Reservation.Number} }
 
 // result describes a pack whose fragments are durable in the other cluster.
 type result struct {

@@ -21,8 +21,8 @@ import (
 const (
 	// maxPackedBatchBodySize replaces maxBatchBodySize on the packed route, whose batches carry no bodies.
 	maxPackedBatchBodySize = 1 << 20
-	// maxPackedBytes limits each pipeline of a shard. It covers a pack that fills, several that are built, and two whose records merge.
-	maxPackedBytes = 8 * builder.PackSize
+	// maxPackedBytes limits each pipeline of a shard. It covers a pack that fills, those that three replicas build, and two whose records merge.
+	maxPackedBytes = 16 * builder.PackSize
 )
 
 // packedRoute is the state of the packed route for one pipeline.

@@ -11,7 +11,7 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-// journal/pack-assignment.md gives the reasons for these values.
+// journal/fragment-grants.md gives the reasons for these values.
 const (
 	// durationSampleWeight is the weight of one job in the estimate of a node's duration.
 	durationSampleWeight = 0.5

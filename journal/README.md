@@ -35,6 +35,7 @@ time, so its names and figures may be out of date. The [manual](../README.md#doc
 | [operator-steps](operator-steps.md) | Asking the operator where the nodes lack evidence |
 | [one-node-short](one-node-short.md) | Draining without a node that is lost for good |
 | [change-feed](change-feed.md) | A cursor that both clusters accept, and what the feed costs |
+| [customer-keys](customer-keys.md) | SSE-C at the gateway, with the envelope in the content register |
 | [object-lock](object-lock.md) | Locks that no merge can weaken |
 | [cost-of-the-rules](cost-of-the-rules.md) | What held copies and replaced state cost a drain |
 

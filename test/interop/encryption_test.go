@@ -101,7 +101,7 @@ func TestCustomerKeysThroughAFailback(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, devcluster.Options{HTTPS: true, ManualFailover: true, NoEncryption: true, PackAgeSeconds: 1})
 	var sessions []*session
-	for _, name := range []string{"plain", "versioned"} {
+	for _, name := range []string{"plain", "versioned", "suspended"} {
 		sessions = append(sessions, newSession(t, cluster, "", t.TempDir(), name))
 	}
 	runPhase := func(site topology.Site, phase string) {
@@ -126,7 +126,7 @@ func TestCustomerKeysThroughAFailback(t *testing.T) {
 	cluster.SetLinkRate(0)
 	cluster.WaitUntilDrained()
 	// Each bucket, on each cluster, has 40 pulled objects and at least 4 groups of three objects with 1, 1 and 7 chunks.
-	const minPackedCopyCount = 2 * 2 * (40 + 4*(1+1+7))
+	const minPackedCopyCount = 3 * 2 * (40 + 4*(1+1+7))
 	cluster.WaitUntil("the bodies are packed and verified", func() bool {
 		var result admin.VerifyResult
 		cluster.RequireNoError(json.Unmarshal([]byte(cluster.RunCommand("verify", "--bodies", "--json")), &result))

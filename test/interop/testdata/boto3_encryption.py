@@ -194,6 +194,8 @@ def create_bucket():
     s3.create_bucket(Bucket=bucket_name)
     if bucket_name.endswith("versioned"):
         s3.put_bucket_versioning(Bucket=bucket_name, VersioningConfiguration={"Status": "Enabled"})
+    elif bucket_name.endswith("suspended"):
+        s3.put_bucket_versioning(Bucket=bucket_name, VersioningConfiguration={"Status": "Suspended"})
 
 
 def use_features():
@@ -241,6 +243,7 @@ def change_old_primary():
 
 def change_new_primary():
     for name, body in generate_outage_objects("edited", 1):
+        expect_error("InvalidRequest", copy_object, name, None, name, None, MetadataDirective="REPLACE")
         expect_error("SlowDown", copy_object, name, FIRST_KEY, name, SECOND_KEY)
         expect_error("SlowDown", copy_object, name, FIRST_KEY, name, None, MetadataDirective="REPLACE")
         expect_error("SlowDown", copy_in_parts, name, FIRST_KEY, name, SECOND_KEY, [(0, len(body) - 1)])

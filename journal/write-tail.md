@@ -47,8 +47,18 @@ in the first one's baseline all nodes were within 1.3 times the median, and in t
 | A follower did not know that it delayed commits, and one that led nothing never yielded | Its leaders tell it, unless it is excluded |
 | Fragments in the network slowed the merging of records, which no other node can take over | Merges follow only the apply stage and the wait for a processor |
 
-The median of five intervals was tried first. A slowed disk then ran an operation in fewer than half of the intervals, so the slowdown kept falling back to 1.
-On shared disks of 30 MB/s, write p99 during a node's removal rose from 34 to 78 and 105 ms, and the removal did not end in 50 and 90 s. With the mean, each node's slowdown stays between 3.4 and 5.4 while it writes.
+The median of five intervals was tried first. On shared disks of 30 MB/s, write p99 during a node's removal rose from 34 to 78 and 105 ms, and the removal did not end in 50 and 90 s.
+The likely cause is that a slowed disk runs an operation in fewer than half of the intervals, so that the slowdown falls back to 1. With the mean it stayed near 4 on each node that wrote.
+
+**Elastic writes shrink while they delay the log.** A steady slowdown of 4 left the median write of that case at 15 ms, because one write of 512 KiB takes such a disk 17 ms. Spacing them further would only slow the repair.
+These are from one pair of simultaneous runs, with 2 x 7 processes each, on a busy machine:
+
+| Write p50 and p99, ms | Baseline | A node's removal | A repair |
+|---|---|---|---|
+| Before this entry | 3.0, 7 | 13.4, 52; it took 23 s | 17.0, 48 |
+| After | 3.3, 7 | 7.9, 44; 22 s | 9.1, 42 |
+
+Another run of the new code, at a load average of 200, had medians of 5.5 and 6.8 ms, but p99s of 68 and 925.
 
 **The exclusion of late followers stays as it is.** The recorded acknowledgements were replayed under other rules:
 

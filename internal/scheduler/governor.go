@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"context"
 	"math"
 	"slices"
 	"sync"
@@ -104,6 +105,16 @@ func (s *Scheduler) GetSlowdowns() (processors, disks float64) {
 		processors = maxSlowdown
 	}
 	return processors, disks
+}
+
+// LimitOperationSize returns the bytes, up to byteCount, that one operation on a disk should cover in the class of ctx.
+// A sync of the log waits for the operation in progress, so rarer operations alone would not shorten that wait.
+func (r *Resource) LimitOperationSize(ctx context.Context, byteCount int64) int64 {
+	if !r.scheduler.MustYield(ctx) {
+		return byteCount
+	}
+	slowdown := r.scheduler.syncGovernor.getSlowdown()
+	return int64(float64(byteCount) / (slowdown * slowdown))
 }
 
 // NodeState is what EndInterval needs besides the latencies.

@@ -106,10 +106,13 @@ func TestEachLatencySlowsOnlyTheWorkThatCausesIt(t *testing.T) {
 	} {
 		s := New()
 		for index := range 110 {
-			factor := time.Duration(index / 100)
-			s.ObserveApplyLatency(time.Millisecond+factor*test.applyDelay, 1)
-			s.ObserveCommitLatency(testBaseline + factor*test.commitDelay)
-			s.ObserveSyncLatency(time.Millisecond + factor*test.syncDelay)
+			current := test
+			if index < 100 {
+				current.applyDelay, current.commitDelay, current.syncDelay = 0, 0, 0
+			}
+			s.ObserveApplyLatency(time.Millisecond+current.applyDelay, 1)
+			s.ObserveCommitLatency(testBaseline + current.commitDelay)
+			s.ObserveSyncLatency(time.Millisecond + current.syncDelay)
 			s.EndInterval(NodeState{})
 		}
 		if processors, disks := s.GetSlowdowns(); (processors > 2) != test.isProcessorSlowed || (disks > 2) != test.isDiskSlowed {
@@ -129,6 +132,29 @@ func TestSlowdownOutlastsAStallWithoutSamplesButNotTheUsers(t *testing.T) {
 	}
 	expectSlowdown(t, "after 1 s without samples", endIntervals(maxIdleIntervalCount), maxSlowdown, maxSlowdown)
 	expectSlowdown(t, "after 4 s without samples", endIntervals(30), 1, 1.05)
+}
+
+func TestOnlyElasticOperationsShrinkWhileSyncsAreDelayed(t *testing.T) {
+	const size = 8 * minWindow
+	s := newSchedulerWithBaseline(testBaseline)
+	disk := s.NewDisk()
+	expectSize := func(situation string, class Class, lowest, highest int64) {
+		t.Helper()
+		if limit := disk.LimitOperationSize(WithClass(t.Context(), class), size); limit < lowest || limit > highest {
+			t.Errorf("%s: an operation of class %v has %d bytes, expected %d to %d", situation, class, limit, lowest, highest)
+		}
+	}
+	runSyncs := func(count int, latency time.Duration) {
+		for range count {
+			s.ObserveSyncLatency(latency)
+			s.EndInterval(NodeState{})
+		}
+	}
+	runSyncs(100, time.Millisecond)
+	expectSize("at the baseline", ClassRepair, size*9/10, size)
+	runSyncs(filterIntervalCount, time.Millisecond+minReferenceLatency)
+	expectSize("beside delayed syncs", ClassRepair, 1, minWindow)
+	expectSize("beside delayed syncs", ClassIngest, size, size)
 }
 
 func TestDiskIdlesBetweenElasticOperationsWhileUsersAreDelayed(t *testing.T) {

@@ -47,7 +47,7 @@ func (d *Disk) Write(ctx context.Context, id pack.FragmentID, size int64, receiv
 }
 
 func (d *Disk) writePieces(ctx context.Context, file vfs.File, encoder blockEncoder, size int64, receivePiece func() ([]byte, error)) error {
-	for offset := int64(0); offset < size; offset += PieceSize {
+	for offset, writebackStart := int64(0), int64(0); offset < size; offset += PieceSize {
 		piece, err := receivePiece()
 		if err != nil {
 			return err
@@ -57,12 +57,12 @@ func (d *Disk) writePieces(ctx context.Context, file vfs.File, encoder blockEnco
 		}
 		end := offset + int64(len(piece))
 		err = d.observeError(d.writeBlocks(file, encoder, offset/blockDataSize, piece, end == size))
-		isWritebackDue := end%writebackSize == 0
+		isWritebackDue := end-writebackStart >= d.resource.LimitOperationSize(ctx, writebackSize)
 		if end == size { // The final sync follows, but takes no credit.
 			isWritebackDue = scheduler.GetClass(ctx) != scheduler.ClassUser
 		}
 		if err == nil && isWritebackDue {
-			err = d.writeBack(ctx, file, offset-offset%writebackSize, end)
+			err, writebackStart = d.writeBack(ctx, file, writebackStart, end), end
 		}
 		if err != nil {
 			return err

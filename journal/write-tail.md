@@ -38,6 +38,9 @@ Fragments have their own connections. TCP's BBR paced the Raft connections at ov
 That reverses [an earlier finding](slow-nodes.md#marking-only-a-node-whose-demotion-pays), from the time when a leader encoded its shard's bodies. The threshold lies between the round trips of the two runs:
 in the first one's baseline all nodes were within 1.3 times the median, and in the second's the two noisy ones were at 2.2 and 3.1 times.
 
+**A draining standby does not rebalance its leaders** in the first 30 s of their terms. Each change of a sender's leader cost its shard 2 to 4 s, and in one run on 2 x 15 machines two shards
+returned twice to a preferred leader with 60% of stolen time. A slow or stalled leader still hands over. The gain was not measured.
+
 **The governor has three signals.** One latency, a write's whole time at its leader, had slowed both records and fragments.
 
 | Defect | Change |

@@ -20,6 +20,8 @@ const (
 	catchUpTicks = 3
 	// snapshotReminderTicks is the interval at which a follower is told to fetch a snapshot.
 	snapshotReminderTicks = 5
+	// shippingLeadershipTicks is how long a leader that ships a backlog may keep a leadership for which another node is preferred.
+	shippingLeadershipTicks = 300
 )
 
 // leadership is the state that a replica keeps for one term as the leader.
@@ -239,10 +241,15 @@ func (r *replica) listTransferTargets() []topology.NodeID {
 		return r.isActive(node) && r.leader.getFollower(node).requestsLeadership
 	})
 	preferred := r.desiredVoters[max(requester, 0):][:1]
-	if !r.canSupplyFollowers(preferred[0]) || requester < 0 && r.isNewAfterRestart() {
+	if !r.canSupplyFollowers(preferred[0]) || requester < 0 && (r.isNewAfterRestart() || r.isNewAndShipping()) {
 		return nil
 	}
 	return preferred
+}
+
+// isNewAndShipping reports whether a transfer would interrupt a drain that may end soon. It would discard the packs in flight, which takes seconds to make up.
+func (r *replica) isNewAndShipping() bool {
+	return !r.group.id.IsControl() && r.group.host.options.Scheduler.IsShipping() && r.loop.tick-r.leader.startTick < shippingLeadershipTicks
 }
 
 // convergeLeadership transfers leadership to the first target that is caught up.

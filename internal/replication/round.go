@@ -161,6 +161,9 @@ func (w *worker) sendPass(ctx context.Context, r *round, current pass, from uint
 		if err != nil {
 			return err
 		}
+		if isBacklogClass(class) && w.options.GetConfiguration().GetPrimary() != w.cluster {
+			w.options.Scheduler.ObserveShipping()
+		}
 		if epoch := w.Shard.GetEpoch(); reader == nil || epoch != readEpoch { // What was read ahead may lack the ended epoch's last changes.
 			readEpoch, reader = epoch, w.Shard.NewDirtyReader(from, r.to, isBodyAttached)
 			defer reader.Close()

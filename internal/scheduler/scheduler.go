@@ -39,9 +39,10 @@ type Scheduler struct {
 	processors  timeShare
 	commandCost atomic.Int64 // The time that a recent elastic command took to apply.
 
-	startTime  time.Time
-	idleAt     atomic.Int64 // The time since startTime from which the node has no users.
-	drainEndAt atomic.Int64 // The same for a drain.
+	startTime     time.Time
+	idleAt        atomic.Int64 // The time since startTime from which the node has no users.
+	drainEndAt    atomic.Int64 // The same for a drain.
+	shippingEndAt atomic.Int64 // The same for a drain that the node sends.
 
 	mutex sync.Mutex
 	peers map[topology.NodeID]*Resource
@@ -68,6 +69,14 @@ func (s *Scheduler) ObserveDrain() {
 
 // IsDraining reports whether a backlog is moving through the node. Work that can wait for its end should not start.
 func (s *Scheduler) IsDraining() bool { return int64(time.Since(s.startTime)) < s.drainEndAt.Load() }
+
+// ObserveShipping reports that the node, on a standby, is sending part of a backlog.
+func (s *Scheduler) ObserveShipping() {
+	s.shippingEndAt.Store(int64(time.Since(s.startTime) + drainIdleTimeout))
+}
+
+// IsShipping reports whether ObserveShipping has been called recently.
+func (s *Scheduler) IsShipping() bool { return int64(time.Since(s.startTime)) < s.shippingEndAt.Load() }
 
 // mustYield reports whether class is elastic, so that nothing waits for it, and the node has users.
 func (s *Scheduler) mustYield(class Class) bool { return class >= ClassRepair && s.hasUsers() }

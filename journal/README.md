@@ -98,6 +98,7 @@ time, so its names and figures may be out of date. The [manual](../README.md#doc
 | [appendable-packs](appendable-packs.md) | A prototype that writes photos as stripes instead of through the log |
 | [large-reads](large-reads.md) | CPU per byte of large reads |
 | [erasure](erasure.md) | Erasing deleted objects within a deadline |
+| [encryption-at-rest](encryption-at-rest.md) | Encrypting the log, the index and the control state in one layer |
 | [damage](damage.md) | Repairing only what is damaged |
 | [full-disk](full-disk.md) | Staying up on a full disk |
 

@@ -37,7 +37,7 @@ type CreateOptions struct {
 	Region          string
 	Domain          string
 	HTTPS           bool // Serve S3 with a certificate from the deployment's authority.
-	// NoEncryption creates no master keys. It is for disks that the operating system encrypts (journal/encryption-at-rest.md).
+	// NoEncryption creates no master keys, which saves about 3% of the CPU time of a write. It is for disks that the operating system encrypts (journal/encryption-at-rest.md).
 	NoEncryption bool
 	// ManualFailover sets automatic_failover to false.
 	ManualFailover bool

@@ -47,7 +47,7 @@ func (f *file) ReadAt(data []byte, offset int64) (int, error) {
 
 func (f *file) Read(data []byte) (int, error) {
 	length, err := f.ReadAt(data, f.position)
-	if f.position += int64(length); length > 0 && err == io.EOF { //nolint:errorlint // ReadAt does not wrap io.EOF.
+	if f.position += int64(length); length > 0 && err == io.EOF {
 		err = nil
 	}
 	return length, err

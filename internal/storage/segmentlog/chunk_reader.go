@@ -17,7 +17,7 @@ const (
 	pageSize = 4 << 10
 	// chunkSize keeps a scan within the CPU's cache, and lets a pageSet describe a chunk.
 	chunkSize = 64 * pageSize
-	// readAheadChunkCount chunks are read and decrypted concurrently, so that a replay waits for neither (journal/encryption-at-rest.md).
+	// readAheadChunkCount chunks are read and decrypted concurrently with the scan (journal/encryption-at-rest.md).
 	readAheadChunkCount = 6
 	maxCachedChunkCount = 2 * readAheadChunkCount
 )

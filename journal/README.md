@@ -90,6 +90,7 @@ time, so its names and figures may be out of date. The [manual](../README.md#doc
 | [large-index](large-index.md) | An index of 60 million records |
 | [index-lookups](index-lookups.md) | Lookups that bypass Pebble's iterators |
 | [cold-index](cold-index.md) | A drain into a large, cold index, and what else grows with the store |
+| [index-background-work](index-background-work.md) | Users' latency during scans, erasure and compaction |
 | [fragments](fragments.md) | Placing, repairing and collecting fragments |
 | [packing-the-log](packing-the-log.md) | Finding the bodies to pack, and space under churn |
 | [photos-beside-the-log](photos-beside-the-log.md) | Whether mid-sized bodies should bypass the log |
@@ -114,6 +115,7 @@ time, so its names and figures may be out of date. The [manual](../README.md#doc
 | [version-summaries](version-summaries.md) | Finding a key's current version with a point lookup |
 | [versioned-drain](versioned-drain.md) | Draining the hot keys of a versioned bucket |
 | [key-edit-index](key-edit-index.md) | Merging the units of edited keys |
+| [versioned-cold-drain](versioned-cold-drain.md) | Versioned and cold drains on separate machines |
 | [bucket-policies](bucket-policies.md) | Authorization with policies |
 | [lifecycle](lifecycle.md) | Expiry across a failover |
 | [bucket-usage](bucket-usage.md) | Counting each bucket's objects and bytes |

@@ -79,3 +79,5 @@ Their plans take 17% and their settlements 16%. Even without those two, a record
 | The sender reads the due rows of a unit again, at the unit's moment | Over a third of "read" | Skip that if no row of the object has changed since the lookup |
 | The sender looks up a summary with each record, in both early passes | 40% of the background lookups | Select the first pass by its entries |
 | A key's first unit reads past its own versions to the previous target | Up to half of the settlements' time | Keep the summary from before the unit |
+
+[The drains on separate machines](versioned-cold-drain.md) continue from here, and remove most of the last three rows.

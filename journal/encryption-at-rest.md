@@ -38,6 +38,10 @@ AES-256-CTR runs at 5.3 GB/s on this AMD EPYC, and each call costs another 0.45 
 | CPU per write of 4 KiB, `bench steady --nodes 8 --rate 30000 --duration 10s --hot-keys 50000`, alternating on 32 cores | 483, 472 µs | 492, 488 µs |
 | Two earlier pairs of that series, while the host withheld the processors for much of the time | 518, 474 µs | 362 (overloaded), 492 µs |
 | The cipher's share of the nodes' CPU profiles on 2 x 3 nodes, 4 KiB; `--real-sizes` | | 1.3%; 2.3% |
+| Drain, `bench failback --nodes 3 --backlog 120000 --body-size 4096 --rate 2000 --baseline 1s --concurrency 256`, alternating on 7 cores of a busy machine, in tmpfs | 1.71, 2.08, 2.08, 1.89 s | 1.58, 1.78, 1.50, 1.73 s |
+| The restart in those runs | 0.55, 0.69, 0.85, 0.89 s | 0.64, 0.60, 0.51, 0.59 s |
+
+The plaintext build has the earlier scanner. These drains show no loss, but are too short and noisy to resolve 5%. A larger series ended without results, because its timeout was too short.
 
 `BenchmarkRestart` in `internal/storage/segmentlog` opens and replays 120 MiB of 4,400-byte entries from the page cache:
 

@@ -15,11 +15,13 @@ import (
 const (
 	// steadyPeriodCount is the number of periods that are reported before, between and after the failbacks.
 	steadyPeriodCount = 4
-	// maxGrowthFactor bounds a figure of the last steady period, relative to its highest value before the first failback.
-	maxGrowthFactor       = 1.25
-	maxSoakFailbackCount  = 100
-	soakLagMilliseconds   = 2000
-	soakLimitMilliseconds = 1000
+	// maxGrowthFactor bounds a figure of the last steady period, relative to its earlier values.
+	maxGrowthFactor = 1.25
+	// maxPackBytesPerLiveByte adds the deletes between two rounds of reclaiming to its goal of 1.18 to 1.25.
+	maxPackBytesPerLiveByte = 1.5
+	maxSoakFailbackCount    = 100
+	soakLagMilliseconds     = 2000
+	soakLimitMilliseconds   = 1000
 )
 
 // Phase is what a deployment does during a SoakPeriod.
@@ -226,14 +228,19 @@ func (r *SoakResult) addSoakGates() {
 	r.addGate("longest request under 1 MB outside failovers (ms)", longestRequest, soakLimitMilliseconds)
 	r.addGate("replication lag p99 of the worst steady period (ms)", highestLag, soakLagMilliseconds)
 
-	var initial ResourceUsage
+	var initial, sinceFailback ResourceUsage
 	for _, period := range r.Periods[:steadyPeriodCount] {
 		initial.raiseTo(period.Usage)
 	}
 	final := r.Periods[len(r.Periods)-1].Usage
 	r.addGate("final memory of a node (MB)", float64(final.MemoryBytes)/1e6, maxGrowthFactor*float64(initial.MemoryBytes)/1e6)
 	r.addGate("final log of a node (MB)", float64(final.LogBytes)/1e6, maxGrowthFactor*float64(initial.LogBytes)/1e6)
-	r.addGate("final packs of a cluster (MB)", float64(final.PackBytes)/1e6, maxGrowthFactor*float64(initial.PackBytes)/1e6)
+	// Each failover adds a held copy of every object that is overwritten afterwards, so packs are compared within the last phase.
+	for _, period := range r.Periods[len(r.Periods)-steadyPeriodCount:][:steadyPeriodCount/2] {
+		sinceFailback.raiseTo(period.Usage)
+	}
+	r.addGate("final packs of a cluster (MB)", float64(final.PackBytes)/1e6, maxGrowthFactor*float64(sinceFailback.PackBytes)/1e6)
+	r.addGate("final pack bytes per live byte", float64(final.PackBytes)/float64(max(final.LivePackBytes, 1)), maxPackBytesPerLiveByte)
 }
 
 // Format returns the result as tab-separated columns.

@@ -74,7 +74,20 @@ On one machine, the 16 MiB that a shard may have in flight did not cause the lag
 | 16 MiB, at commit 5befbe8f | 0.37, 0.37 | 0.73, 0.77 |
 
 From that commit on, a steady round of offers no longer waits for a pack on the standby, so a photo waits for one pack instead of two.
-That did not suffice on separate machines. There the window may yet be the limit, because a shard takes 24 MB/s and its packs are slower; a larger one was not tried there.
+That did not suffice on separate machines. There the window may yet be the limit, because a shard takes 24 MB/s and its packs are slower.
+
+At that rate, 16 MiB last 0.7 s, of which filling a pack takes half. So a pack that waits for a slow node stops the shard, which then has no spare rate with which to catch up.
+One cluster of 2 x 5 machines alternated two windows at 3,200 writes a second, with encryption at rest and the [timer slack](write-path.md). No request failed, and the checker found no violation.
+
+| Window | Duration | Highest stolen time on the standby | Lag p50, p99, maximum, s | Write p99 below 1 MB | Memory |
+|---|---|---|---|---|---|
+| 16 MiB | 70 s | 51% | 0.53, 3.8, 10.0 | 108 ms | 697 MiB |
+| 48 MiB | 70 s | 25%, on three nodes | 0.55, 1.8, 4.4 | 93 ms | 779 MiB |
+| 16 MiB | 50 s | 17% | 0.44, 1.2, 1.9 | 90 ms | 613 MiB |
+| 48 MiB | 110 s | 17% | 0.46, 1.1, 2.9 | 138 ms | 800 MiB |
+
+The stolen time differed between the runs, so two pairs do not prove the gain: without a slow node the windows are equal. A test with a blocked pack shows the mechanism.
+A primary now has 48 MiB for each shard, or less if its nodes lead more than two. That costs 80 to 190 MiB of peak memory. A drain keeps 16 MiB, because what it has in flight can no longer be cancelled when a user overwrites it.
 
 ## Uploads of 128 KiB and 1 MiB
 

@@ -47,7 +47,17 @@ Six failbacks of 200,000 changes alternated on seven cores of a busy machine, wi
 | Before | 902, 953, 971 | 3.3, 3.9, 3.2 | 48, 55, 73 | 28, 28, 28 |
 | 1 ms | 723, 767, 672 | 2.8, 2.5, 3.5 | 90, 47, 40 | 23, 23, 28 |
 
-The question for separate machines is whether the gain holds on nodes with eight processors of their own, and whether the monitor thread's delay shows in the stages of a write.
+The question for separate machines was whether the gain holds on nodes with eight processors of their own, and whether the monitor thread's delay shows in the stages of a write.
+2 x 5 machines of 8 cores served 7,580 writes a second of 4 KiB, with encryption at rest. A temporary build changed the slack of all nodes every 3 s, about four times for each setting.
+
+| Slack | CPU per write, µs | Mean queue and replication, ms | Syncs a second on a node |
+|---|---|---|---|
+| 50 µs | 1,126 | 1.09, 4.87 | 885 |
+| **1 ms** | 1,011 | 1.22, 5.01 | 804 |
+| 1 ms, but 50 µs for the monitor thread | 1,083 | 1.16, 4.98 | 779 |
+| 2 ms | 1,010 | 1.30, 5.42 | 761 |
+
+On the same machines, 2,048 closed-loop clients uploaded 52,400 objects of 4 KiB a second for 10 s. That is 10,500 for each node, with under 40% of its cores in the server.
 
 ## Decision
 
@@ -55,6 +65,11 @@ A node raises the slack of all its threads to 1 ms, unless the operator has set 
 The monitor thread also takes up to 2 ms to hand on the processor of a goroutine that blocks in a system call. That probably explains the slower closed loop above, whose nodes had two processors each.
 
 A build without cgo sets the slack on its running threads. One with cgo cannot, and executes itself again, which takes 16 ms.
+
+## What remains
+
+**The goal of 800 µs is missed.** At 52,400 uploads a second the same ten machines spent about 320 µs on each. So two thirds of the 1,011 µs are still the cost of waking for 800 syncs, and their messages, a second on each node.
+Commit 64c2604 measured the only large step: half as many entries and syncs saved 11% and added 1.7 ms to the median, and a fifth saved 26% and added 8 ms. These nodes have seven idle cores, and a drain is judged by latency, so the pace stays.
 
 ## What failed
 

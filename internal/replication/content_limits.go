@@ -17,6 +17,9 @@ const (
 	maxShipmentsFactor   = 4
 	// maxContentBytesInFlight lets the receiver fill one pack while it writes another.
 	maxContentBytesInFlight = 2 * packSize
+	// A primary's shards share nodeIngestBytes in place of that, and each has up to maxIngestBytes. Their
+	// users do not wait, so a window must also cover a pack that a slow node of the peer delays.
+	nodeIngestBytes, maxIngestBytes = 12 * packSize, 6 * packSize
 	// minPackedBodySize is the smallest body with which the shipments in flight reach maxContentBytesInFlight.
 	minPackedBodySize = maxContentBytesInFlight / maxShipmentsInFlight
 	// minPackedChunkSize allows for the two shipments that a part and its completed object spend on one blob.
@@ -27,6 +30,11 @@ const (
 	maxChunkedWeight     = 2 * object.ChunkSize
 	chunkedTransferBytes = 2 * maxContentBytesInFlight
 )
+
+// computeIngestWindow returns the bytes of content that each shard of a primary may have in flight.
+func computeIngestWindow(nodeCount, shardCount int) int64 {
+	return min(max(nodeIngestBytes*int64(nodeCount)/int64(shardCount), maxContentBytesInFlight), maxIngestBytes)
+}
 
 // shouldPeerPack returns header.UsesPacks. Otherwise the bodies of r go through the peer's log, which costs no wait.
 func (w *worker) shouldPeerPack(r *request) bool {

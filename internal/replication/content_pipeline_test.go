@@ -126,3 +126,27 @@ func TestRepairShipsRecordWithoutDirtyEntry(t *testing.T) {
 		h.requireShippedWithin(0, "key", version)
 	})
 }
+
+func TestPrimaryKeepsSendingWhileAPackOfThePeerIsLate(t *testing.T) {
+	runHarness(t, func(h *harness) {
+		const bodyCount = 2 * maxContentBytesInFlight / object.ChunkSize
+		packLock := h.getWorker(clusterB).packs.lock
+		packLock <- struct{}{}
+		h.uploadObjects("photo", bodyCount, object.ChunkSize)
+		time.Sleep(3 * time.Second)
+		sentBytes, backlog := h.linkByteCount.Load(), h.getBacklog(clusterA)
+		<-packLock
+		if sentBytes < bodyCount*object.ChunkSize || backlog <= bodyCount/2 {
+			h.t.Errorf("%d bytes were sent and %d objects await the peer, expected %d and over %d", sentBytes, backlog, bodyCount*object.ChunkSize, bodyCount/2)
+		}
+		h.requireConvergence()
+	})
+}
+
+func TestIngestWindowFollowsTheShardsOfANode(t *testing.T) {
+	for shardCount, expectedMebibytes := range map[int]int64{5: 48, 10: 48, 20: 24, 256: 16} {
+		if window := computeIngestWindow(5, shardCount); window != expectedMebibytes<<20 {
+			t.Errorf("%d shards on 5 nodes have windows of %d bytes, expected %d MiB", shardCount, window, expectedMebibytes)
+		}
+	}
+}

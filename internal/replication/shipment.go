@@ -167,6 +167,8 @@ func (w *worker) acquireContentWindow(ctx context.Context, s *shipment, byteCoun
 		isPacked, window := w.usesPackedContent(s), w.contentBytes[s.priority]
 		if isPacked {
 			window = w.contentPacks.byteWindow
+		} else if w.selectContentClass(s.priority) == scheduler.ClassIngest { // The class of ctx can predate the news of a failover.
+			window = w.ingestBytes
 		}
 		if err := window.Acquire(ctx, byteCount); err != nil {
 			return contentPermit{}, err

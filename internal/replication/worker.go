@@ -29,6 +29,7 @@ type worker struct {
 	identity header
 
 	contentBytes             [shard.PriorityCount]*semaphore.Weighted // Sent, and not yet durable at the peer.
+	ingestBytes              *semaphore.Weighted                      // Replaces contentBytes for scheduler.ClassIngest.
 	chunkedTransfers         [shard.PriorityCount]*semaphore.Weighted
 	stagedBlobs              stagedBlobSet
 	blobLocks                blobLocks
@@ -59,12 +60,13 @@ type worker struct {
 }
 
 func (s *Service) newWorker(leader *maintenance.Leader) *worker {
-	identity := s.getIdentity(leader)
+	identity, configuration := s.getIdentity(leader), s.options.GetConfiguration()
 	w := &worker{
 		Service:          s,
 		Leader:           leader,
 		identity:         identity,
 		contentBytes:     [...]*semaphore.Weighted{semaphore.NewWeighted(maxContentBytesInFlight), semaphore.NewWeighted(maxContentBytesInFlight)},
+		ingestBytes:      semaphore.NewWeighted(computeIngestWindow(configuration.CountNodes(s.cluster), configuration.GetShardCount())),
 		chunkedTransfers: [...]*semaphore.Weighted{semaphore.NewWeighted(chunkedTransferBytes), semaphore.NewWeighted(chunkedTransferBytes)},
 		blobLocks:        blobLocks{held: map[object.BlobID]chan struct{}{}},
 		packs:            packCollector{writer: leader.NewPackWriter(s.options.Packs, identity.SenderIncarnation), isUrgent: s.options.IsShippingUrgent, goroutines: &s.goroutines, lock: make(chan struct{}, 1)},

@@ -82,3 +82,52 @@ The kept windows ran alternately with the commit before them, 3 s each. The late
 
 A gateway without a replica allocates each reply, and the leader copies a body twice more after reading it. A copy moves its bytes,
 although on the same shard it could share them.
+
+## Every operation, also in versioned buckets
+
+`scripts/compare-peers operations epochstore-4 minio-1 seaweedfs -- --sizes 4KiB,512KiB,32MiB --duration 700ms --max-bytes 192MiB --concurrency 64`, with and without `--versioned`, at commit 7174dc56.
+That is before encryption at rest. Each store had one run on seven cores of a busy machine, which it shared with the client, so a ratio within a factor of two of 1 shows no winner. The largest size has six clients.
+
+Cells are epochstore's rate over the better peer's: unversioned, and versioned. Neither peer has a second site here, MinIO has one copy, and SeaweedFS syncs nothing.
+
+| Operation | 4 KiB | 512 KiB | 32 MiB |
+|---|---|---|---|
+| PUT | 2.5, 3.4 | 0.56, 0.60 | 0.24, 0.16 |
+| Copy | 3.1, 3.8 | 0.58, 0.66 | 0.42, 0.14 |
+| Multipart upload of one part | 1.2, 1.3 | 0.39, 0.39 | 0.40, 0.10 |
+| GET | 2.9, 2.4 | 0.65, 0.92 | 0.22, 0.24 |
+| Range of 4 KiB | 3.0, 2.7 | 1.0, 1.1 | 0.63, 1.1 |
+| HEAD | 2.1, 2.3 | 1.4, 2.4 | 1.1, 1.3 |
+| Put tags | 1.0, 1.0 | 0.83, 1.3 | 0.44, 0.72 |
+| Get tags | 2.1, 2.4 | 1.4, 1.8 | 1.2, 1.0 |
+| Put ACL | 0.63, 0.52 | 0.51, 0.55 | 0.22, 0.15 |
+| List | 4.5, 3.7 | 16, 13 | 1.1, 0.82 |
+| List versions | 14, 14 | 19, 14 | 1.2, 1.0 |
+| DELETE | 1.1, 1.4 | 0.32, 0.56 | 0.16, 0.21 |
+
+Edits and deletes wait for three syncs, so few clients cannot reach the rate of a store that syncs nothing. MinIO answers an ACL change as fast as a HEAD. The deletes of the larger sizes are only 384 and 6 requests.
+
+The worst ratios are those of large bodies, which saturate these cores. Profiles with kernel stacks show no large avoidable step:
+
+| Share of the servers' CPU time | GET 1 MiB, in the log | GET 32 MiB, in packs | PUT 1 MiB, both clusters |
+|---|---|---|---|
+| Sending to or receiving from the client | 33% | 17% | 2% |
+| Connections between nodes: sockets, TLS and their copies | 31% | 45% | 38% |
+| Reading or writing files | 15% | 8% | 14% |
+| MD5 and SHA-256 | | | 9% |
+| CRC-32C | 7% | 4% | 4% |
+| Copies in user space, within the rows above and outside them | 7% | 13% | 9% |
+| Garbage collection and clearing | | | 7% |
+
+So removing every copy and all garbage would gain under a fifth, and a rate of twice the peers' needs fewer hops and fewer stored copies. A gateway without a replica serves a quarter of the GETs of 1 MiB
+for nearly half of the time; the shipped load balancer avoids that hop, but `bench s3` does not route. Three quarters of a packed body come from other nodes, however the request is routed.
+
+**Pooling two of the five large allocations of an upload was slower, and was not kept.** It released a proposal's payload after its commit, and read shipped bodies into pooled buffers.
+1,000 uploads of 1 MiB by 256 clients, on a memory file system, alternated three times:
+
+| | Uploads a second | CPU seconds of all nodes |
+|---|---|---|
+| Allocated | 254, 275, 269 | 27.2, 25.3, 25.5 |
+| Pooled | 241, 241, 212 | 28.3, 28.7, 32.1 |
+
+The likely cause is that idle buffers count as live heap, which lowers the node's limit on garbage. That was not verified. The other three allocations are Raft entries, which a state machine may retain.

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/pack/fragments"
 	"github.com/epochstore/epochstore/internal/recovery/healing"
@@ -312,6 +314,39 @@ func TestAnotherReplicaBuildsThePackOfAStalledBuilder(t *testing.T) {
 				}
 				time.Sleep(stallDuration)
 				h.requireConvergence()
+			})
+		})
+	}
+}
+
+func TestShortFailureSendsOnlyTheFirstPacksAlongThePlainRoute(t *testing.T) {
+	for name, setFailing := range map[string]func(*harness, bool){
+		"failed writes": func(h *harness, isFailing bool) {
+			h.beforeRemoteWrite.Store(new(func(topology.NodeID, []byte) error {
+				return map[bool]error{true: errors.New("injected failure")}[isFailing]
+			}))
+		},
+		"a scarce link": func(h *harness, isFailing bool) {
+			h.linkRate.SetLimit(map[bool]rate.Limit{true: 8 << 20, false: rate.Inf}[isFailing])
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runHarness(t, func(h *harness) {
+				const packCount = 10
+				var hasFallenBack atomic.Bool
+				h.beforePackWrite.Store(new(func() error { // The plain route is slow, as on a noisy leader.
+					hasFallenBack.Store(true)
+					time.Sleep(10 * time.Second)
+					return nil
+				}))
+				setFailing(h, true)
+				h.startDrain(func() { h.uploadObjects("thumbnail", packCount*bodiesPerPack, maxAttachedBodySize) })
+				h.waitUntil("bodies take the plain route", hasFallenBack.Load)
+				setFailing(h, false)
+				h.requireConvergence()
+				if builtCount, _ := h.countPacks(clusterA); builtCount < packCount*2/3 {
+					t.Errorf("a has built %d of %d packs, expected at least two thirds", builtCount, packCount)
+				}
 			})
 		})
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/base/codec"
 	"github.com/epochstore/epochstore/internal/network/transport"
+	"github.com/epochstore/epochstore/internal/pack"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -55,6 +56,25 @@ func (r *packRace) reservePack(ctx context.Context) (Reservation, error) {
 		r.numbers = append(r.numbers, reservation.Number)
 	}
 	return reservation, err
+}
+
+// shipPack builds and commits the pack once it is sealed, and returns result.Extents. The reservation overlaps with the filling.
+func (r *packRace) shipPack(ctx context.Context) ([]pack.Extent, error) {
+	dueAt := time.Now().Add(maxPackAge)
+	reservation, err := r.reservePack(ctx)
+	if err != nil {
+		r.waitUntilSealed(r.shared, time.Time{})
+		return nil, err
+	}
+	r.waitUntilSealed(r.shared, dueAt)
+	built, err := r.buildPack(ctx, reservation)
+	if err == nil && built.Pack != nil {
+		err = r.peer.CommitPack(ctx, built.Pack)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return built.Extents, nil
 }
 
 // buildPack returns the first result of a builder. The sealed pack's first attempt uses reservation.

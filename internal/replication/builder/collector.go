@@ -3,6 +3,7 @@ package builder
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,6 +23,8 @@ const (
 	idleTimeout = 25 * time.Millisecond
 	// retryDelay is how long a collector is unavailable after a pack has failed.
 	retryDelay = 2 * time.Second
+	// The bodies of maxFallbackCount failed packs fill the plain route's window.
+	maxFallbackCount = 3
 	// releaseTimeout bounds the attempts to release a pack. The peer does so itself after packwriter.HoldTimeout.
 	releaseTimeout, releaseInterval = time.Minute, 500 * time.Millisecond
 )
@@ -44,7 +47,7 @@ type Collector struct {
 
 	mutex       sync.Mutex
 	filling     *sharedPack
-	sealedCount int // The packs that are sealed, and that a request still holds.
+	sealedPacks []*sharedPack // Those that a request still holds, oldest first.
 	failedAt    time.Time
 }
 
@@ -133,14 +136,14 @@ func (s Share) Release() {
 	if s.shared.requestCount--; s.shared.requestCount == 0 {
 		s.shared.cancel()
 		c.sealPackLocked(s.shared)
-		c.sealedCount--
+		c.sealedPacks = slices.DeleteFunc(c.sealedPacks, func(other *sharedPack) bool { return other == s.shared })
 	}
 }
 
 func (c *Collector) sealPackLocked(shared *sharedPack) {
 	if shared != nil && c.filling == shared {
 		c.filling = nil
-		c.sealedCount++
+		c.sealedPacks = append(c.sealedPacks, shared)
 		close(shared.sealed)
 	}
 }
@@ -153,36 +156,62 @@ func (c *Collector) openPackLocked(class scheduler.Class) {
 	}
 }
 
-// runPack ships shared when it is due, and releases it once ctx ends. The reservation overlaps with the filling.
+// runPack ships shared when it is due, and releases it once ctx ends.
 func (c *Collector) runPack(ctx context.Context, shared *sharedPack) {
-	dueAt, race := time.Now().Add(maxPackAge), packRace{Collector: c, shared: shared}
-	reservation, err := race.reservePack(ctx)
-	if err != nil {
-		dueAt = time.Time{}
-	}
-	var built result
-	if c.waitUntilSealed(shared, dueAt); err == nil {
-		built, err = race.buildPack(ctx, reservation)
-	}
-	if err == nil && built.Pack != nil {
-		err = c.peer.CommitPack(ctx, built.Pack)
-	}
-	if err == nil {
-		shared.extents = built.Extents
-	} else if ctx.Err() == nil {
-		c.recordFailure(err)
+	var numbers []uint64
+	for backoff := retryDelay; ; backoff *= 2 {
+		race := packRace{Collector: c, shared: shared}
+		extents, err := race.shipPack(ctx)
+		if shared.extents, numbers = extents, append(numbers, race.numbers...); err == nil || ctx.Err() != nil {
+			break
+		}
+		if c.recordFailure(err); c.waitForFallback(ctx, shared, time.Now().Add(backoff)) {
+			break
+		}
 	}
 	shared.job.Bodies = nil
 	close(shared.finished)
-	for _, number := range race.numbers {
+	for _, number := range numbers {
 		c.releasePack(ctx, number)
 	}
+}
+
+// waitForFallback waits until the plain route can take the bodies of a failed pack. From retryAt on, it reports false
+// once packs can be built again. A short failure would otherwise move a whole window of packs to the slower route.
+func (c *Collector) waitForFallback(ctx context.Context, shared *sharedPack, retryAt time.Time) bool {
+	for !c.isNextFallback(shared) && wait.Sleep(ctx, idleTimeout) == nil {
+		if time.Until(retryAt) <= 0 && c.IsAvailable() && c.service.meter.GetState() != LinkScarce {
+			return false
+		}
+	}
+	return true
+}
+
+// isNextFallback reports whether every pack before shared has finished, and fewer than maxFallbackCount of them are on the plain route.
+func (c *Collector) isNextFallback(shared *sharedPack) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	fallbackCount := 0
+	for _, earlier := range c.sealedPacks {
+		if earlier == shared {
+			break
+		}
+		select {
+		case <-earlier.finished:
+			if earlier.extents == nil {
+				fallbackCount++
+			}
+		default:
+			return false
+		}
+	}
+	return fallbackCount < maxFallbackCount
 }
 
 func (c *Collector) waitUntilSealed(shared *sharedPack, dueAt time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for c.filling == shared && time.Until(dueAt) > 0 && (c.sealedCount > 0 || time.Since(shared.addedAt) < idleTimeout) {
+	for c.filling == shared && time.Until(dueAt) > 0 && (len(c.sealedPacks) > 0 || time.Since(shared.addedAt) < idleTimeout) {
 		c.mutex.Unlock()
 		select {
 		case <-shared.sealed:

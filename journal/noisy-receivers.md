@@ -78,8 +78,24 @@ With one slow sender and quiet receivers (1 to 9% stolen), on another set, alter
 
 So the false fallback is gone, but on quiet receivers it had cost no time. The p99 was higher in two runs of three, before the drain too.
 
-## What remains
+## A growing window is no full link
 
-- With the slow receiver, the three shards that it led ended 4 to 14 s after the others. A second receiver had over 50% stolen, so neither was an outlier, and no leadership moved.
-- A leader on the plain route sent only 8 to 15 MB/s through its pacing. Any real fallback on a noisy cluster is still that slow.
-- The receivers' governors swing between 1 and 32 within seconds. With their recorded values, the experiment stays near 440 packs a second, where 6 s would need 750.
+The verdict was still "scarce unless 32 pieces of fragments show no queue". So any first second with fewer pieces was scarce, and so was any second of plain bodies, which gave no round trips.
+
+- `TestStallingReceiversAreNoScarceLink` failed in 8 of about 110 runs before the filters. Its stalls could keep the smallest window at two pieces, so that only 22 returned. With the filters it passed 140 runs of 140, but the rule remained.
+- At a round trip of 150 ms the window always grows that slowly. In virtual time, 400 MiB of 8 KiB bodies took the plain route at 12.9 MB/s on a link without a limit.
+
+Now every link reports its round trips, and a period with too few lasts up to 2 s. The same backlog stays on the packed route, at 20 MB/s. That is the limit of the simulated sockets' 1 MiB buffers, with three copies over three connections.
+With 16 MiB buffers it drains at 46 MB/s, and at 156 MB/s with 40 ms. A shard's window of 192 MiB in place of 64 changed neither: about 3 s go to the growth of the probe's window and then of each path's.
+**The cost:** 1 MiB bodies now leave the plain route at 150 ms too. With the small buffers and three copies, that took them from 30 to 18 MB/s.
+
+## A short failure moved a whole window
+
+When packs failed, the bodies of all packs in a shard's window took the plain route, on which a noisy leader sends only 8 to 15 MB/s. Now three packs go at a time, and the others are built after all if the failure ends meanwhile.
+In virtual time, after a failure or a scarce link of about a second, the standby built none of ten packs before, and now builds at least six.
+A floor for the leader's pacing was considered. At the usual slowdown of 2 to 5 it would only double that rate, and it would also apply to repairs, so it was not built.
+
+## A peer with full disks
+
+Each refused object had a backoff of up to 10 s, so 8,192 of them for each node kept the link busy. With 300 bodies of 128 KiB, the link carried 79 MB in 20 s.
+Retries now share one pace for each shard, and the same test passes its limit of 7.9 MB. Each success admits four further retries.

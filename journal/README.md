@@ -59,6 +59,7 @@ time, so its names and figures may be out of date. The [manual](../README.md#doc
 | [transport](transport.md) | The cost of a message between nodes |
 | [buffer-reuse](buffer-reuse.md) | Bounding the memory of large buffers |
 | [upload-admission](upload-admission.md) | Admitting a few uploads on slow disks |
+| [fair-admission](fair-admission.md) | Sharing a node among users under overload |
 | [sharing-one-machine](sharing-one-machine.md) | Forty nodes on 32 cores |
 | [processor-contention](processor-contention.md) | The run-queue meter, which entry pacing and charged commands replaced |
 | [peers](peers.md) | Closing the gap to MinIO and SeaweedFS |

@@ -12,14 +12,14 @@ import (
 	"github.com/epochstore/epochstore/internal/base/freelist"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/scheduler"
+	"github.com/epochstore/epochstore/internal/scheduler/fairshare"
 )
 
 const (
-	// maxPendingRequests is a node's peak rate during an election, with slack.
-	maxPendingRequests = 4096
-	// maxWaitingUploads bounds the uploads that wait for a large buffer. Further
-	// ones are refused at once.
+	// maxWaitingUploads bounds the uploads that wait for a large buffer.
 	maxWaitingUploads = 256
+	// memoryReserveDivisor gives the part of each budget that light users may hold beyond it.
+	memoryReserveDivisor = 8
 
 	minBufferSize = 4 << 10
 	// manifestSize is the spare capacity of a larger buffer, for the manifest of the pack that is built in it.
@@ -37,8 +37,6 @@ const (
 
 	// memoryTimeout is how long a request waits for its first buffer.
 	memoryTimeout = time.Second
-	// uploadRefusalPeriod is how long after such a timeout no large upload waits.
-	uploadRefusalPeriod = 5 * time.Second
 	// These outlast an election, during which requests hold fetchBudget and their buffers.
 	fetchTimeout = 5 * time.Second
 	sendTimeout  = 5 * time.Second
@@ -53,44 +51,39 @@ const (
 	maxPackDelay                   = 300 * time.Millisecond
 )
 
-// admission bounds the requests of a node and the memory of their bodies.
+// admission divides a node's requests to the shards, and the memory of their bodies, among users.
 type admission struct {
-	pendingCount       atomic.Int64
-	exemptCount        atomic.Int64 // Pending, but under another limit: large bodies, listings, and the deletions of DeleteObjects.
-	throttledCount     atomic.Int64
-	completedCount     atomic.Uint64
-	waitingUploadCount atomic.Int64
-	refusalCount       atomic.Uint64
-	streamCount        atomic.Int64 // Of open rangeReaders.
+	requests     *requestQueue
+	refusalCount atomic.Uint64
+	streamCount  atomic.Int64 // Of open rangeReaders.
 
-	overload overloadDetector
-	listings listingQueue
-	throttle scheduler.Throttle
-	// uploadTimedOutAt is when an upload last timed out waiting for a large buffer.
-	uploadTimedOutAt atomic.Pointer[time.Time]
-
-	smallUploads, largeUploads, downloads, pipelines *semaphore.Weighted // In bytes.
-	streams, readAhead                               *semaphore.Weighted
-	inlineFetches, chunkFetches                      *semaphore.Weighted // Each of fetchBudget, so that a photo never waits behind video.
-	chunkReads                                       *semaphore.Weighted // Of fetchBudget. A read of a pack holds further copies until it ends.
-	uploads                                          *scheduler.Backlog  // The large bodies that await a shard or the pack disks.
-	packWrites                                       *scheduler.Backlog
+	// These count bytes.
+	smallUploads, largeUploads, downloads, streams *fairshare.Semaphore
+	inlineFetches                                  *fairshare.Semaphore // Apart from chunkFetches, so that a photo never waits behind video.
+	// The rest refuses no request, and charges no user.
+	pipelines, readAhead *fairshare.Semaphore
+	chunkFetches         *semaphore.Weighted
+	chunkReads           *semaphore.Weighted // Of fetchBudget. A read of a pack holds further copies until it ends.
+	uploads              *scheduler.Backlog  // The large bodies that await a shard or the pack disks.
+	packWrites           *scheduler.Backlog
 
 	pools []freelist.List[buffer] // Index i holds those of minBufferSize<<i bytes.
 }
 
-func newAdmission() *admission {
+func newAdmission(requests *requestQueue) *admission {
+	newBudget := func(byteCount int64, maxWaiterCount int) *fairshare.Semaphore {
+		reserve := max(byteCount/memoryReserveDivisor, 4*object.ChunkSize)
+		return fairshare.NewSemaphore(fairshare.Options{Limit: byteCount, Reserve: reserve, MaxWaiterCount: maxWaiterCount})
+	}
 	return &admission{
-		overload:      overloadDetector{maxDelay: maxQueueDelay},
-		listings:      listingQueue{overload: overloadDetector{maxDelay: maxListingDelay}},
-		throttle:      scheduler.NewThrottle(requestSlotsPerThread),
-		smallUploads:  semaphore.NewWeighted(smallUploadBudget),
-		largeUploads:  semaphore.NewWeighted(largeUploadBudget),
-		downloads:     semaphore.NewWeighted(downloadBudget),
-		streams:       semaphore.NewWeighted(streamBudget),
-		readAhead:     semaphore.NewWeighted(readAheadBudget),
-		pipelines:     semaphore.NewWeighted(pipelineBudget),
-		inlineFetches: semaphore.NewWeighted(fetchBudget),
+		requests:      requests,
+		smallUploads:  newBudget(smallUploadBudget, maxWaitingRequests),
+		largeUploads:  newBudget(largeUploadBudget, maxWaitingUploads),
+		downloads:     newBudget(downloadBudget, maxWaitingRequests),
+		streams:       newBudget(streamBudget, maxWaitingRequests),
+		inlineFetches: newBudget(fetchBudget, maxWaitingRequests),
+		readAhead:     fairshare.NewSemaphore(fairshare.Options{Limit: readAheadBudget}),
+		pipelines:     fairshare.NewSemaphore(fairshare.Options{Limit: pipelineBudget}),
 		chunkReads:    semaphore.NewWeighted(fetchBudget),
 		chunkFetches:  semaphore.NewWeighted(fetchBudget),
 		uploads:       &scheduler.Backlog{MinBytes: minUploadBacklog, MinCount: minUploadCount, InitialBytes: math.MaxInt64, MaxBytes: math.MaxInt64, MaxDelay: maxUploadDelay},
@@ -99,18 +92,25 @@ func newAdmission() *admission {
 	}
 }
 
-// beginRequest admits one request to a shard, which endRequest ends.
-func (a *admission) beginRequest() error {
-	if a.pendingCount.Add(1) > maxPendingRequests {
-		a.pendingCount.Add(-1)
+// runRequest calls send, which makes one request to the shards, in the turn of bucket.User.
+// send gets a copy of bucket whose further requests, such as the read that precedes a write, are part of that one.
+func (a *admission) runRequest(ctx context.Context, bucket Bucket, cost int64, send func(Bucket) error) error {
+	if bucket.isAdmitted {
+		return send(bucket)
+	}
+	request, isAdmitted := a.requests.beginRequest(ctx, bucket.User, cost)
+	if bucket.isAdmitted = isAdmitted; !isAdmitted {
 		return a.refuseRequest()
 	}
-	return nil
-}
-
-func (a *admission) endRequest() {
-	a.pendingCount.Add(-1)
-	a.completedCount.Add(1)
+	defer a.requests.endRequest(request)
+	err := send(bucket)
+	if !isLeaderRefusal(err) || !a.requests.recordLeaderRefusal(bucket.User) {
+		return err
+	}
+	// A leader refuses all users alike. Its queue is about to shrink, and the heavy user's excess to wait at the gateways.
+	retries, cancel := context.WithTimeout(ctx, queueTimeout)
+	defer cancel()
+	return retryWhileOverloaded(retries, func() error { return send(bucket) })
 }
 
 func (a *admission) refuseRequest() error {
@@ -119,16 +119,12 @@ func (a *admission) refuseRequest() error {
 }
 
 // reserveMemory takes size bytes from budget, waiting up to timeout.
-func (a *admission) reserveMemory(ctx context.Context, budget *semaphore.Weighted, size int64, timeout time.Duration) error {
-	if budget.TryAcquire(size) {
-		return nil
+func (a *admission) reserveMemory(ctx context.Context, budget *fairshare.Semaphore, user object.UserID, size int64, timeout time.Duration) (fairshare.Grant, error) {
+	grant, isGranted := budget.Acquire(ctx, user, size, timeout)
+	if !isGranted {
+		return grant, a.refuseRequest()
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	if budget.Acquire(ctx, size) != nil {
-		return a.refuseRequest()
-	}
-	return nil
+	return grant, nil
 }
 
 // beginChunkRead bounds the bytes that are being read at once. It waits at most memoryTimeout, so that stuck reads stop no others.
@@ -143,54 +139,48 @@ func (a *admission) beginChunkRead(ctx context.Context, size int64) (end func())
 
 // buffer holds a body or a chunk.
 type buffer struct {
-	data   []byte
-	budget *semaphore.Weighted // That data is charged to.
+	data  []byte
+	grant fairshare.Grant // For data, unless it is borrowed.
 }
 
 // findSizeClass returns the smallest i for which minBufferSize<<i holds size bytes.
 func findSizeClass(size int) int { return bits.Len(uint(max(size-1, 0)) / minBufferSize) }
 
-// reserveBuffer charges an upload's first buffer, for size bytes up to object.ChunkSize, to the budget that it returns.
-func (a *admission) reserveBuffer(ctx context.Context, size int) (*semaphore.Weighted, error) {
-	byteCount := int64(minBufferSize) << findSizeClass(size)
-	switch {
-	case size <= object.MaxSmallBodySize:
-		return a.smallUploads, a.reserveMemory(ctx, a.smallUploads, byteCount, memoryTimeout)
-	case a.uploads.IsFull():
-		return nil, a.refuseRequest()
-	case a.largeUploads.TryAcquire(byteCount):
-		return a.largeUploads, nil
-	}
-	return a.largeUploads, a.waitForLargeBuffer(ctx, byteCount)
+// CheckUpload returns ErrOverloaded if the uploads that user has queued leave no time for another of size bytes.
+func (g *Gateway) CheckUpload(user object.UserID, size int64) error {
+	return g.admission.checkUpload(user, size)
 }
 
-// waitForLargeBuffer takes size bytes from largeUploads. It refuses at once if
-// the queue is full, or if another upload has just timed out in it.
-func (a *admission) waitForLargeBuffer(ctx context.Context, size int64) error {
-	if timedOutAt := a.uploadTimedOutAt.Load(); timedOutAt != nil && time.Since(*timedOutAt) < uploadRefusalPeriod {
+func (a *admission) checkUpload(user object.UserID, size int64) error {
+	if size > object.MaxSmallBodySize && (a.uploads.IsFull() && !a.largeUploads.IsLightUser(user) || a.requests.isRefusingUploads(user)) {
 		return a.refuseRequest()
 	}
-	defer a.waitingUploadCount.Add(-1)
-	if a.waitingUploadCount.Add(1) > maxWaitingUploads {
-		return a.refuseRequest()
+	return nil
+}
+
+// reserveBuffer charges an upload's first buffer, for size bytes up to object.ChunkSize, to user.
+func (a *admission) reserveBuffer(ctx context.Context, user object.UserID, size int) (fairshare.Grant, error) {
+	if err := a.checkUpload(user, int64(size)); err != nil {
+		return fairshare.Grant{}, err
 	}
-	err := a.reserveMemory(ctx, a.largeUploads, size, memoryTimeout)
-	if err != nil {
-		a.uploadTimedOutAt.Store(new(time.Now()))
+	budget := a.smallUploads
+	if size > object.MaxSmallBodySize {
+		budget = a.largeUploads
 	}
-	return err
+	return a.reserveMemory(ctx, budget, user, minBufferSize<<findSizeClass(size), memoryTimeout)
 }
 
 // tryAllocateBuffer returns a buffer for size bytes, or nil if budget is spent.
-func (a *admission) tryAllocateBuffer(budget *semaphore.Weighted, size int) *buffer {
+func (a *admission) tryAllocateBuffer(budget *fairshare.Semaphore, size int) *buffer {
 	class := findSizeClass(size)
-	if !budget.TryAcquire(minBufferSize << class) {
+	grant, isGranted := budget.TryAcquire("", minBufferSize<<class)
+	if !isGranted {
 		return nil
 	}
-	return a.getPooledBuffer(class, budget)
+	return a.getPooledBuffer(class, grant)
 }
 
-func (a *admission) getPooledBuffer(class int, budget *semaphore.Weighted) *buffer {
+func (a *admission) getPooledBuffer(class int, grant fairshare.Grant) *buffer {
 	pooled := a.pools[class].Get()
 	if pooled == nil {
 		size, capacity := minBufferSize<<class, minBufferSize<<class
@@ -199,20 +189,18 @@ func (a *admission) getPooledBuffer(class int, budget *semaphore.Weighted) *buff
 		}
 		pooled = &buffer{data: make([]byte, size, capacity)}
 	}
-	pooled.budget = budget
+	pooled.grant = grant
 	return pooled
 }
 
 func (a *admission) freeBuffer(freed *buffer) {
-	if freed.budget != nil {
-		freed.budget.Release(int64(len(freed.data)))
-	}
+	freed.grant.Release()
 	a.recycleBuffer(freed)
 }
 
 // borrowBuffer returns a buffer for size bytes that the caller has already charged to a budget.
 func (a *admission) borrowBuffer(size int64) *buffer {
-	return a.getPooledBuffer(findSizeClass(int(size)), nil)
+	return a.getPooledBuffer(findSizeClass(int(size)), fairshare.Grant{})
 }
 
 // recycleBuffer returns a buffer, which may be nil, to its pool and releases no budget.

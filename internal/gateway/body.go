@@ -29,11 +29,11 @@ type storedBody struct {
 
 // storeBody consumes body. It keeps one of at most object.ChunkSize bytes in
 // memory if allowsInline is set, and stages any other on the shard of key. Unless it fails, the caller calls releaseBody.
-func (g *Gateway) storeBody(ctx context.Context, key object.Key, body Body, allowsInline bool) (stored storedBody, err error) {
+func (g *Gateway) storeBody(ctx context.Context, user object.UserID, key object.Key, body Body, allowsInline bool) (stored storedBody, err error) {
 	if body.Size > body.getMaxSize() {
 		return stored, ErrBodyTooLarge
 	}
-	source := chunkSource{body: body}
+	source := chunkSource{body: body, user: user}
 	first, chunk, err := source.readFirstChunk(ctx, g.admission)
 	switch {
 	case first == nil:
@@ -69,6 +69,7 @@ func (g *Gateway) releaseBody(stored *storedBody) {
 // chunkSource splits a Body into chunks.
 type chunkSource struct {
 	body       Body
+	user       object.UserID
 	offset     int64
 	isComplete bool
 	readTime   time.Duration // Of the last chunk.
@@ -94,7 +95,7 @@ func (s *chunkSource) readFirstChunk(ctx context.Context, a *admission) (target 
 	if s.body.Size == UnknownSize {
 		return s.readFirstChunkOfUnknownSize(ctx, a)
 	}
-	budget, err := a.reserveBuffer(ctx, s.getNextSize())
+	grant, err := a.reserveBuffer(ctx, s.user, s.getNextSize())
 	if err != nil {
 		return nil, nil, err
 	}
@@ -105,7 +106,7 @@ func (s *chunkSource) readFirstChunk(ctx context.Context, a *admission) (target 
 		defer a.recycleBuffer(small)
 		prefix, err = s.extendChunk(small.data[:0], object.MaxSmallBodySize)
 	}
-	target = a.getPooledBuffer(class, budget)
+	target = a.getPooledBuffer(class, grant)
 	if chunk = target.data[:copy(target.data, prefix)]; err == nil {
 		chunk, err = s.extendChunk(chunk, s.getNextSize())
 	}
@@ -115,22 +116,22 @@ func (s *chunkSource) readFirstChunk(ctx context.Context, a *admission) (target 
 
 // readFirstChunkOfUnknownSize counts the body as a small upload until it has exceeded object.MaxSmallBodySize.
 func (s *chunkSource) readFirstChunkOfUnknownSize(ctx context.Context, a *admission) (target *buffer, chunk []byte, err error) {
-	budget, err := a.reserveBuffer(ctx, object.MaxSmallBodySize)
+	grant, err := a.reserveBuffer(ctx, s.user, object.MaxSmallBodySize)
 	if err != nil {
 		return nil, nil, err
 	}
-	target, start := a.getPooledBuffer(findSizeClass(object.MaxSmallBodySize), budget), time.Now()
+	target, start := a.getPooledBuffer(findSizeClass(object.MaxSmallBodySize), grant), time.Now()
 	var nextByte []byte
 	if chunk, err = s.extendChunk(target.data[:0], object.MaxSmallBodySize); err == nil {
 		nextByte, err = s.extendChunk(make([]byte, 0, 1), 1)
 	}
 	if len(nextByte) > 0 {
-		budget, refusal := a.reserveBuffer(ctx, object.ChunkSize)
+		grant, refusal := a.reserveBuffer(ctx, s.user, object.ChunkSize)
 		if refusal != nil {
 			return target, nil, refusal
 		}
 		small := target
-		target = a.getPooledBuffer(findSizeClass(object.ChunkSize), budget)
+		target = a.getPooledBuffer(findSizeClass(object.ChunkSize), grant)
 		chunk = append(append(target.data[:0], chunk...), nextByte...)
 		if a.freeBuffer(small); err == nil {
 			chunk, err = s.extendChunk(chunk, object.ChunkSize)

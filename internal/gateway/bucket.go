@@ -29,6 +29,8 @@ type Bucket struct {
 	// Cluster selects the cluster that serves reads. A caller that reports a
 	// role sets it from controlrpc.Client.BeginRead; if it is zero, each read asks.
 	Cluster topology.Site
+	// User is charged for the requests and their memory. All anonymous requests share the empty ID.
+	User object.UserID
 	// AccessKeyID, unless empty, must still exist when a write commits, however long its body took to arrive.
 	AccessKeyID string
 	// Authorizer, unless nil, is asked before a write commits if the bucket's settings have changed.
@@ -39,6 +41,7 @@ type Bucket struct {
 	Pulls *PullRecorder
 
 	revision         uint64
+	isAdmitted       bool // See admission.runRequest.
 	isDeleted        bool // See ResolveOperatorBucket.
 	namesNullVersion bool // The write being committed has versionId=null, which matters if versioning begins meanwhile.
 }

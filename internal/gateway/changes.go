@@ -58,12 +58,8 @@ func (g *Gateway) waitForChanges(ctx context.Context, bucket Bucket, cursor *fee
 }
 
 func (g *Gateway) readChangesOnce(ctx context.Context, bucket Bucket, request feedrpc.Request) (result *feedrpc.Result, err error) {
-	if err := g.admission.beginListing(); err != nil {
-		return nil, err
-	}
-	defer g.admission.endListing()
 	var refusal error
-	err = g.runRead(ctx, bucket, func(scope readScope) (readEvidence, error) {
+	err = g.runCostlyRead(ctx, bucket, minListingCost, func(scope readScope) (readEvidence, error) {
 		reader := feedrpc.Reader{Router: g.router, Configuration: scope.configuration, Cluster: scope.cluster, Bucket: bucket.Bucket}
 		evidence := readEvidence{settledEpoch: scope.configuration.Epoch} // An event describes a change, not the present state.
 		if request.IsInventory() {

@@ -51,27 +51,28 @@ func (g *Gateway) findWritableCluster(ctx context.Context) (topology.Site, error
 
 // commitWrite applies write at most once, and checks the lease before and after.
 // body holds the bytes of a put or a part, and is otherwise nil.
-func (g *Gateway) commitWrite(ctx context.Context, bucket Bucket, write *pendingWrite, body *storedBody) (WriteResult, error) {
+func (g *Gateway) commitWrite(ctx context.Context, bucket Bucket, write *pendingWrite, body *storedBody) (result WriteResult, err error) {
 	if body != nil && body.size > object.MaxSmallBodySize {
 		defer g.control.AdmitUpload(ctx)()
 	}
-	if err := g.admission.beginRequest(); err != nil {
-		return WriteResult{}, err
+	inlineSize, send := 0, g.sendUntilFinal
+	if body != nil {
+		inlineSize = len(body.inline)
 	}
-	defer g.admission.endRequest()
-	id := topology.FindShard(write.Key, g.shardCount)
-	if body == nil || len(body.inline) <= object.MaxSmallBodySize {
-		return g.sendUntilFinal(ctx, bucket, id, write, body)
+	if inlineSize > object.MaxSmallBodySize {
+		defer g.admission.uploads.Charge(body.size)()
+		send = g.sendLargeBody
 	}
-	return g.sendLargeBody(ctx, bucket, id, write, body)
+	err = g.admission.runRequest(ctx, bucket, g.admission.requests.computeWriteCost(inlineSize), func(bucket Bucket) (err error) {
+		result, err = send(ctx, bucket, topology.FindShard(write.Key, g.shardCount), write, body)
+		return err
+	})
+	return result, err
 }
 
 // sendLargeBody sends an inline body through the shard's log, which costs least. While that log
 // is congested, as by a hot key, the body goes into a pack and the log gets only its location.
 func (g *Gateway) sendLargeBody(ctx context.Context, bucket Bucket, id topology.ShardID, write *pendingWrite, body *storedBody) (result WriteResult, err error) {
-	g.admission.exemptCount.Add(1)
-	defer g.admission.exemptCount.Add(-1)
-	defer g.admission.uploads.Charge(body.size)()
 	retries, cancel := context.WithTimeout(ctx, sendTimeout)
 	defer cancel()
 	target := &g.packTargets[id]
@@ -103,7 +104,7 @@ func (g *Gateway) sendUntilFinal(ctx context.Context, bucket Bucket, id topology
 		case attemptCount == maxCommitAttempts:
 			return WriteResult{}, newUnavailableError(err)
 		case errors.Is(err, errStagedElsewhere):
-			err = g.restageBlob(ctx, write.Key, body)
+			err = g.restageBlob(ctx, bucket.User, write.Key, body)
 		case errors.Is(err, errEvidenceNeeded):
 			err = g.fetchEvidence(ctx, bucket, write, &evidence)
 		case errors.Is(err, errLockEvidenceNeeded):

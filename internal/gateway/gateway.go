@@ -15,6 +15,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
+	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/pack/packstore"
 	"github.com/epochstore/epochstore/internal/scheduler/stage"
@@ -51,6 +52,8 @@ type Options struct {
 	Server  *shardrpc.Server  // Supplies bodies from this node's replicas; nil if it has none.
 	Now     func() time.Time  // The wall clock, for Last-Modified.
 	Stages  *stage.Histograms // May be nil.
+	// Transport, unless nil, connects the gateways of a cluster for admission control.
+	Transport *transport.Transport
 }
 
 // Statistics holds the counters of a Gateway.
@@ -95,7 +98,7 @@ func New(options Options) *Gateway {
 		server:      options.Server,
 		now:         options.Now,
 		shardCount:  options.Control.GetConfiguration().ShardCount,
-		admission:   newAdmission(),
+		admission:   newAdmission(newRequestQueue(newUserTracker(options.Transport, options.Control), options.Now)),
 		changeWaits: semaphore.NewWeighted(maxWaitedShards),
 		purges:      semaphore.NewWeighted(maxConcurrentPurges),
 		stages:      options.Stages,
@@ -112,7 +115,7 @@ func New(options Options) *Gateway {
 // GetStatistics returns the current counters.
 func (g *Gateway) GetStatistics() Statistics {
 	return Statistics{
-		PendingRequests: g.admission.pendingCount.Load(),
+		PendingRequests: g.admission.requests.pendingCount.Load(),
 		Overloads:       g.admission.refusalCount.Load(),
 		UnknownOutcomes: g.unknownOutcomeCount.Load(),
 		Retries:         g.router.GetRetryCount(),

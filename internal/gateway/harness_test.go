@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -23,6 +24,7 @@ import (
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/scheduler"
+	"github.com/epochstore/epochstore/internal/scheduler/fairshare"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
@@ -89,10 +91,10 @@ func runHarness(t *testing.T, test func(*harness)) {
 		time.Sleep(5 * time.Second) // For the elections.
 		test(h)
 		time.Sleep(time.Second) // For abandoned chunk reads.
-		if pendingCount := h.GetStatistics().PendingRequests; pendingCount != 0 ||
-			!h.admission.smallUploads.TryAcquire(smallUploadBudget) || !h.admission.largeUploads.TryAcquire(largeUploadBudget) ||
-			!h.admission.streams.TryAcquire(streamBudget) || !h.admission.readAhead.TryAcquire(readAheadBudget) ||
-			h.admission.uploads.GetByteCount() != 0 || !h.admission.downloads.TryAcquire(downloadBudget) || !h.admission.pipelines.TryAcquire(pipelineBudget) || h.control.heldCount.Load() != 0 {
+		a := h.admission
+		budgets := []*fairshare.Semaphore{a.requests.slots, a.smallUploads, a.largeUploads, a.streams, a.readAhead, a.downloads, a.inlineFetches, a.pipelines}
+		isHeld := func(budget *fairshare.Semaphore) bool { return budget.GetDemand() != 0 }
+		if pendingCount := h.GetStatistics().PendingRequests; pendingCount != 0 || slices.ContainsFunc(budgets, isHeld) || a.uploads.GetByteCount() != 0 || h.control.heldCount.Load() != 0 {
 			t.Errorf("the test leaked memory, one of %d requests or one of %d leases", pendingCount, h.control.heldCount.Load())
 		}
 	})

@@ -44,7 +44,7 @@ func (g *Gateway) GetUpload(ctx context.Context, bucket Bucket, name string, id 
 
 // UploadPart stores one part, replacing any part with the same number.
 func (g *Gateway) UploadPart(ctx context.Context, bucket Bucket, name string, id object.UploadID, number uint16, body Body) (WriteResult, error) {
-	stored, err := g.storeBody(ctx, bucket.makeKey(name), body, false)
+	stored, err := g.storeBody(ctx, bucket.User, bucket.makeKey(name), body, false)
 	if err != nil {
 		return WriteResult{}, err
 	}

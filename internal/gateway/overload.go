@@ -1,109 +1,186 @@
 package gateway
 
 import (
-	"sync"
-	"sync/atomic"
+	"cmp"
+	"math"
 	"time"
 )
 
 const (
-	// A node that cannot keep up queues what it completes in maxQueueDelay, within
+	// maxPendingCost is a node's peak rate during an election, with slack.
+	maxPendingCost = 4096
+	// A node that cannot keep up admits what it completes in maxQueueDelay, within
 	// these bounds. At its peak rate, the upper one is a queue of about 200 ms.
-	minSustainedRequests, maxSustainedRequests = 256, 2048
-	maxQueueDelay                              = time.Second
-	rateInterval                               = 250 * time.Millisecond
-	// maxListingDelay replaces maxQueueDelay for listings. They wait for the slowest node, and
-	// must not fill the queue for which other requests are refused.
-	maxListingDelay = 250 * time.Millisecond
-	// maxPendingListings bounds a burst, so that it ends before its listings time out.
-	maxPendingListings = 1024
-	// burstTimeout is how long such a limit may be exceeded. It lets a node absorb
+	minSustainedCost, maxSustainedCost = 256, 2048
+	maxQueueDelay                      = time.Second
+	// maxSharedQueueDelay replaces it while other users wait in the same queues.
+	maxSharedQueueDelay = 250 * time.Millisecond
+	rateInterval        = 250 * time.Millisecond
+	// burstTimeout is how long that limit may be exceeded. It lets a node absorb
 	// an election or a switchover, and then work off the queue.
 	burstTimeout = 1500 * time.Millisecond
-	// recoveryPeriod is how long the limit must hold for a burst to end. Replies
+	// recoveryPeriod is how long the limit must hold for a burst or an overload to end. Replies
 	// arrive in batches, so the queue dips even under overload.
 	recoveryPeriod = 500 * time.Millisecond
-	// requestSlotsPerThread is how many requests of a busy node start in one pass over the run queue.
-	requestSlotsPerThread = 16
 )
 
-// overloadDetector tells a burst from sustained overload.
+// overloadDetector tells a burst from sustained overload. Its costs are those of requestQueue.
 type overloadDetector struct {
-	maxDelay time.Duration
-
-	mutex                        sync.Mutex
+	isOverloaded                 bool
 	burstStartedAt, lastExcessAt time.Time
+	// isExceeded is set while the demand of several users is too high. Clients that wait for one batch of replies send nothing meanwhile, which is no recovery.
+	isExceeded bool
 
-	limit                int64
-	intervalStartedAt    time.Time
-	completedAtLastStart uint64
+	sustainedLimit, sharedThreshold int64
+	intervalStartedAt               time.Time
+	completedAtLastStart            int64
 }
 
-// isOverloaded reports whether queueLength has exceeded the limit for longer
-// than burstTimeout. completedCount is cumulative.
-func (d *overloadDetector) isOverloaded(queueLength int64, completedCount uint64) bool {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	now := time.Now()
-	if elapsed := now.Sub(d.intervalStartedAt); elapsed >= rateInterval {
-		d.limit = maxSustainedRequests
+// observeDemand updates isOverloaded and sustainedLimit. completedCost is cumulative.
+func (d *overloadDetector) observeDemand(now time.Time, demand, completedCost int64, hasWaiters, isShared bool) {
+	elapsed, cost := now.Sub(d.intervalStartedAt), completedCost-d.completedAtLastStart
+	if elapsed >= rateInterval && cost > 0 || elapsed >= burstTimeout {
+		rate := math.Inf(1)
 		// A stall has no rate, and neither has an interval in which the node was mostly not busy.
-		if count := completedCount - d.completedAtLastStart; count > 0 && elapsed < burstTimeout {
-			d.limit = min(d.limit, int64(float64(count)*float64(d.maxDelay)/float64(elapsed)))
+		if elapsed < burstTimeout {
+			rate = float64(cost) / elapsed.Seconds()
 		}
-		d.intervalStartedAt, d.completedAtLastStart = now, completedCount
+		computeLimit := func(delay time.Duration) int64 {
+			return int64(min(max(rate*delay.Seconds(), minSustainedCost), maxSustainedCost))
+		}
+		d.sustainedLimit, d.sharedThreshold = computeLimit(maxQueueDelay), computeLimit(maxSharedQueueDelay)
+		d.intervalStartedAt, d.completedAtLastStart = now, completedCost
 	}
-	if queueLength < d.limit {
-		return false
+	if now.Sub(d.lastExcessAt) > recoveryPeriod && !hasWaiters && !d.isExceeded {
+		d.burstStartedAt, d.isOverloaded = now, false
 	}
-	if now.Sub(d.lastExcessAt) > recoveryPeriod {
-		d.burstStartedAt = now
+	threshold := d.sustainedLimit
+	if isShared {
+		threshold = d.sharedThreshold
 	}
-	d.lastExcessAt = now
-	return now.Sub(d.burstStartedAt) > burstTimeout
+	if d.isExceeded = isShared && demand >= threshold; hasWaiters || demand >= threshold {
+		d.lastExcessAt = now
+		d.isOverloaded = d.isOverloaded || hasWaiters || now.Sub(d.burstStartedAt) > burstTimeout
+	}
 }
 
-// AdmitRequest returns ErrOverloaded if the node's queue is too long for another
-// request. Call it before any other work, so that a refusal is cheap.
-//
-// On a busy node, it makes the request wait for the processor here, where it
-// counts toward the queue, and not in the run queue or a socket, where it would not.
-func (g *Gateway) AdmitRequest() error {
-	a := g.admission
-	queueLength := a.pendingCount.Load() - a.exemptCount.Load() + a.throttledCount.Load()
-	if queueLength < minSustainedRequests {
-		return nil
-	}
-	if a.overload.isOverloaded(queueLength, a.completedCount.Load()) {
-		return a.refuseRequest()
-	}
-	a.throttledCount.Add(1)
-	defer a.throttledCount.Add(-1)
-	a.throttle.YieldProcessor()
-	return nil
+const (
+	// A probe starts at each multiple of probeInterval on the wall clock, so that all gateways empty the shards' queues together.
+	probeInterval                      = 4 * time.Second
+	minProbeDuration, maxProbeDuration = 40 * time.Millisecond, time.Second
+	minDrainTimeout                    = 150 * time.Millisecond
+	initialDrainTimeout                = 2 * time.Second
+	minProbeSampleCount                = 4
+	minWindow                          = 4
+	// targetLatencyRatio is the latency at which the window settles, over that of the probes. See journal/fair-admission.md.
+	targetLatencyRatio = 4
+	// While the goodput is below minGoodputRatio of its recent peak, the latency may reach maxExcessRatio times the target.
+	maxExcessRatio        = 3
+	minGoodputRatio       = 0.9
+	peakRateHalfLife      = 30 * time.Second
+	minAdjustmentInterval = 50 * time.Millisecond
+	// latencyOffset is added to every latency, so that the scheduling delays of the fastest reads do not dominate.
+	latencyOffset = time.Millisecond
+)
+
+// latencyWindow finds the cost in flight that keeps the cluster busy and its queues short. Those queues are FIFO, so whatever
+// waits there delays every user of every gateway. As in BBR, a periodic probe with minWindow measures the latency without them.
+type latencyWindow struct {
+	size                         float64
+	targetLatency, probedLatency time.Duration // Zero if the last probe had no sample.
+
+	isProbing, isRefilling bool
+	// stalledCost did not end when the probe drained the queues. It awaits an unavailable shard, and is not counted.
+	stalledCost int64
+	probeIndex  int64 // The wall clock at the last probe, in units of probeInterval.
+
+	// The completed cost a second: of the last interval, smoothed over a second, and the decaying maximum of that.
+	rate, meanRate, peakRate float64
+	rateStartedAt            time.Time
+	completedAtRateStart     int64
+
+	// The samples since intervalStartedAt. A geometric mean ignores the few requests that wait for an election.
+	intervalStartedAt, firstSampleAt time.Time
+	sampleCount                      int
+	logLatencySum                    float64
 }
 
-// listingQueue counts the listings in progress at a gateway.
-type listingQueue struct {
-	pendingCount   atomic.Int64
-	completedCount atomic.Uint64
-	overload       overloadDetector
-}
-
-// beginListing admits one listing, which endListing ends. It refuses before any node is asked.
-func (a *admission) beginListing() error {
-	queue := &a.listings
-	length := queue.pendingCount.Load()
-	if length >= maxPendingListings || length >= minSustainedRequests && queue.overload.isOverloaded(length, queue.completedCount.Load()) {
-		return a.refuseRequest()
+func (w *latencyWindow) recordRequest(admittedAt, now time.Time) {
+	if !w.isProbing || admittedAt.After(w.intervalStartedAt) {
+		if w.sampleCount++; w.sampleCount == 1 {
+			w.firstSampleAt = admittedAt
+		}
+		w.logLatencySum += math.Log(float64(now.Sub(admittedAt) + latencyOffset))
 	}
-	queue.pendingCount.Add(1)
-	a.exemptCount.Add(1)
-	return nil
 }
 
-func (a *admission) endListing() {
-	a.exemptCount.Add(-1)
-	a.listings.pendingCount.Add(-1)
-	a.listings.completedCount.Add(1)
+// observeRate updates rate and peakRate, except during a probe.
+func (w *latencyWindow) observeRate(now time.Time, completedCost int64) {
+	if elapsed := now.Sub(w.rateStartedAt); !w.isProbing && !w.rateStartedAt.IsZero() {
+		if elapsed < max(rateInterval/2, 4*w.targetLatency) {
+			return
+		}
+		w.rate = float64(completedCost-w.completedAtRateStart) / elapsed.Seconds()
+		w.meanRate += (w.rate - w.meanRate) * min(elapsed.Seconds(), 1)
+		w.peakRate = max(w.meanRate, w.peakRate*math.Exp2(-float64(elapsed)/float64(peakRateHalfLife)))
+	}
+	w.rateStartedAt, w.completedAtRateStart = now, completedCost
+}
+
+// getMeanLatency returns nanoseconds, and the target if there is no sample.
+func (w *latencyWindow) getMeanLatency() float64 {
+	if w.sampleCount == 0 {
+		return float64(w.targetLatency)
+	}
+	return math.Exp(w.logLatencySum / float64(w.sampleCount))
+}
+
+// finishProbe takes the lower of two probes, because one can meet a garbage collection or a stalled disk.
+func (w *latencyWindow) finishProbe() {
+	previous, previousTarget := w.probedLatency, w.targetLatency
+	if w.isProbing, w.probedLatency = false, 0; w.sampleCount > 0 {
+		w.probedLatency = time.Duration(w.getMeanLatency())
+	}
+	w.targetLatency = targetLatencyRatio * min(w.probedLatency, cmp.Or(previous, w.probedLatency))
+	if w.targetLatency > 0 && w.targetLatency < previousTarget {
+		w.size *= float64(w.targetLatency) / float64(previousTarget)
+	}
+}
+
+// updateLimit returns the cost that may be in flight. The window stays within maxLimit.
+func (w *latencyWindow) updateLimit(now, wallClock time.Time, pendingCost, completedCost, maxLimit int64) int64 {
+	elapsed, probeIndex := now.Sub(w.intervalStartedAt), wallClock.UnixNano()/int64(probeInterval)
+	w.observeRate(now, completedCost)
+	excessRatio, drainTimeout := w.getMeanLatency()/float64(w.targetLatency), initialDrainTimeout
+	if w.targetLatency > 0 {
+		drainTimeout = max(2*w.targetLatency, minDrainTimeout)
+	}
+	switch {
+	case w.isProbing && elapsed < drainTimeout+maxProbeDuration && (w.sampleCount < minProbeSampleCount || now.Sub(w.firstSampleAt) < minProbeDuration):
+		if elapsed > drainTimeout && w.sampleCount == 0 && w.stalledCost == 0 {
+			w.stalledCost = pendingCost
+		}
+		return minWindow + w.stalledCost
+	case w.isProbing:
+		w.finishProbe()
+		w.isRefilling = true
+	case probeIndex != w.probeIndex:
+		w.isProbing, w.probeIndex, w.stalledCost = true, probeIndex, 0
+	case elapsed < minAdjustmentInterval || float64(elapsed) < 2*w.getMeanLatency():
+		return int64(w.size)
+	case w.isRefilling: // These samples met the empty queues of the probe.
+		w.isRefilling = false
+	case w.sampleCount == 0 || w.targetLatency == 0: // Requests for an unavailable shard fill the window.
+		w.size *= 1.25
+	case w.rate < minGoodputRatio*w.peakRate && excessRatio > 1 && excessRatio < maxExcessRatio:
+		// The latency has another cause, or the window is too small for full batches.
+		w.size = w.size*1.1 + 1
+	default: // The added unit lets the windows of all gateways converge to one size.
+		w.size = w.size*min(max(math.Sqrt(1/excessRatio), 0.8), 2) + 1
+	}
+	w.size = min(max(w.size, minWindow), float64(maxLimit))
+	if w.intervalStartedAt, w.sampleCount, w.logLatencySum = now, 0, 0; w.isProbing {
+		return minWindow
+	}
+	return int64(w.size)
 }

@@ -10,65 +10,9 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/scheduler/fairshare"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 )
-
-// loadModel is an open-loop load on a node that completes no request during an initial stall.
-type loadModel struct {
-	arrivalRate, serviceRate int // Per second, in multiples of 1,000.
-	stall                    time.Duration
-}
-
-// runFor returns the time of the first refusal, or zero, and the final length of the queue.
-func (m loadModel) runFor(g *Gateway, duration time.Duration) (firstRefusal time.Duration, pendingCount int64) {
-	for start := time.Now(); time.Since(start) < duration; time.Sleep(time.Millisecond) {
-		for range m.arrivalRate / 1000 {
-			if (g.AdmitRequest() != nil || g.admission.beginRequest() != nil) && firstRefusal == 0 {
-				firstRefusal = time.Since(start)
-			}
-		}
-		if time.Since(start) >= m.stall {
-			for range min(int64(m.serviceRate/1000), g.admission.pendingCount.Load()) {
-				g.admission.endRequest()
-			}
-		}
-	}
-	return firstRefusal, g.admission.pendingCount.Load()
-}
-
-func TestOnlySustainedOverloadIsRefused(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		g := &Gateway{admission: newAdmission()}
-		overload := loadModel{arrivalRate: 7000, serviceRate: 6000}
-		if firstRefusal, pendingCount := overload.runFor(g, 10*time.Second); firstRefusal == 0 || pendingCount > maxSustainedRequests {
-			t.Errorf("overload left %d pending requests, expected refusals and at most %d", pendingCount, maxSustainedRequests)
-		}
-		loadModel{serviceRate: 6000}.runFor(g, time.Second)
-
-		// 3,000 writes and 1,000 reads a second, with repeated stalls.
-		peak := loadModel{arrivalRate: 4000, serviceRate: 6000, stall: time.Second}
-		for range 3 {
-			if firstRefusal, _ := peak.runFor(g, 4*time.Second); firstRefusal != 0 {
-				t.Fatalf("a request was refused %v after the start of a stall of %v", firstRefusal, peak.stall)
-			}
-		}
-
-		g.admission.pendingCount.Store(maxSustainedRequests - 3)
-		if firstRefusal, _ := (loadModel{arrivalRate: 3000, serviceRate: 3000}).runFor(g, 10*time.Second); firstRefusal != 0 {
-			t.Errorf("one of %d closed-loop clients was refused after %v", maxSustainedRequests, firstRefusal)
-		}
-	})
-}
-
-func TestQueueOfSlowNodeIsBoundedInTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		slow := loadModel{arrivalRate: 2000, serviceRate: 1000}
-		_, pendingCount := slow.runFor(&Gateway{admission: newAdmission()}, 10*time.Second)
-		if delay := time.Duration(pendingCount) * time.Second / time.Duration(slow.serviceRate); delay > maxQueueDelay*11/10 {
-			t.Errorf("the queue takes %v, expected about %v", delay, maxQueueDelay)
-		}
-	})
-}
 
 func TestUploadsThatTheDiskKeepsUpWithAreNotRefused(t *testing.T) {
 	runHarness(t, func(h *harness) {
@@ -156,48 +100,41 @@ func TestSlowDiskRefusesLargeUploadsAtOnceAndServesSmallOnes(t *testing.T) {
 
 func TestLargeUploadsDoNotWaitAfterOneTimedOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		a := newAdmission()
-		a.largeUploads.TryAcquire(largeUploadBudget)
+		a := newAdmission(newRequestQueue(newUserTracker(nil, nil), time.Now))
+		a.largeUploads.TryAcquire("", largeUploadBudget-object.ChunkSize)
+		held, _ := a.largeUploads.TryAcquire("", object.ChunkSize)
 		expectRefusal := func(expectedDelay time.Duration) {
 			t.Helper()
 			start := time.Now()
-			if _, err := a.reserveBuffer(t.Context(), object.ChunkSize); !errors.Is(err, ErrOverloaded) || time.Since(start) != expectedDelay {
+			if _, err := a.reserveBuffer(t.Context(), "", object.ChunkSize); !errors.Is(err, ErrOverloaded) || time.Since(start) != expectedDelay {
 				t.Fatalf("reserveBuffer returned %v after %v, expected ErrOverloaded after %v", err, time.Since(start), expectedDelay)
 			}
 		}
 		expectRefusal(memoryTimeout)
 		expectRefusal(0)
-		time.Sleep(uploadRefusalPeriod)
+		time.Sleep(fairshare.RefusalPeriod)
 		expectRefusal(memoryTimeout)
 
-		a.largeUploads.Release(object.ChunkSize)
-		require.Value(a.reserveBuffer(t.Context(), object.ChunkSize))
+		held.Release()
+		require.Value(a.reserveBuffer(t.Context(), "", object.ChunkSize))
 	})
 }
 
-func TestExcessListingsAreRefusedWithoutOtherRequests(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		g := &Gateway{admission: newAdmission()}
-		a := g.admission
-		for start := time.Now(); time.Since(start) < 5*time.Second; time.Sleep(time.Millisecond) {
-			for range 2 { // Twice the rate at which they complete.
-				if g.AdmitRequest() == nil && a.beginListing() == nil {
-					require.NoError(t, a.beginRequest())
-				} else if time.Since(start) < time.Second {
-					t.Fatalf("a listing was refused after %v, expected none within 1 s", time.Since(start))
-				}
-			}
-			require.NoError(t, g.AdmitRequest())
-			if pendingCount := a.listings.pendingCount.Load(); pendingCount > maxPendingListings {
-				t.Fatalf("%d listings are pending, expected at most %d", pendingCount, maxPendingListings)
-			}
-			if time.Since(start) > 4*time.Second {
-				if pendingCount := a.listings.pendingCount.Load(); pendingCount != minSustainedRequests {
-					t.Fatalf("%d listings are pending after %v, expected %d", pendingCount, time.Since(start), minSustainedRequests)
-				}
-			}
-			a.endRequest()
-			a.endListing()
+func TestOneUsersTransfersDoNotLockOutAnother(t *testing.T) {
+	runHarness(t, func(h *harness) {
+		a, data := h.admission, makeData(200<<10)
+		for budget, byteCount := range map[*fairshare.Semaphore]int64{
+			a.smallUploads: smallUploadBudget, a.largeUploads: largeUploadBudget, a.downloads: downloadBudget, a.inlineFetches: fetchBudget,
+		} {
+			held, _ := budget.TryAcquire("heavy", byteCount)
+			defer held.Release()
+		}
+		h.bucket.User = "heavy"
+		h.requireError(getError(h.putData("key", data, Condition{})), ErrOverloaded)
+		h.bucket.User = "light"
+		for _, size := range []int{100, len(data)} {
+			require.Value(h.putData("key", data[:size], Condition{}))
+			h.requireRange("key", data[:size], 0, size)
 		}
 	})
 }

@@ -53,18 +53,18 @@ func TestLargeUploadBypassesLog(t *testing.T) {
 		data := makeData(2*maxUploadPackSize + object.ChunkSize/2)
 		for name, expectedCount := range map[string]uint64{"spare memory": 3, "no spare memory": uint64(object.CountChunks(int64(len(data))))} {
 			heldBytes := map[string]int64{"no spare memory": pipelineBudget}[name]
-			h.admission.pipelines.TryAcquire(heldBytes)
+			held, _ := h.admission.pipelines.TryAcquire("", heldBytes)
 			previousCount := h.packs.GetStatistics().WrittenPacks
 			require.Value(h.putData(name, data, Condition{}))
-			h.admission.pipelines.Release(heldBytes)
+			held.Release()
 			if count := h.packs.GetStatistics().WrittenPacks - previousCount; count != expectedCount {
 				t.Errorf("with %s the upload wrote %d packs, expected %d", name, count, expectedCount)
 			}
 			h.requireRange(name, data, 0, len(data))
 		}
 
-		h.admission.readAhead.TryAcquire(readAheadBudget)
-		defer h.admission.readAhead.Release(readAheadBudget)
+		held, _ := h.admission.readAhead.TryAcquire("", readAheadBudget)
+		defer held.Release()
 		h.requireRange("spare memory", data, object.ChunkSize-7, 3*streamBufferSize)
 	})
 }

@@ -19,11 +19,15 @@ const maxConcurrentPurges = 32
 // those that an older epoch has yet to drain. It returns the result of each shard.
 //
 // The shards apply it independently. If only some did, the error is ErrOutcomeUnknown.
-func (g *Gateway) PurgePrefix(ctx context.Context, bucket Bucket, prefix string) ([]WriteResult, error) {
-	if err := g.admission.beginRequest(); err != nil {
-		return nil, err
-	}
-	defer g.admission.endRequest()
+func (g *Gateway) PurgePrefix(ctx context.Context, bucket Bucket, prefix string) (results []WriteResult, err error) {
+	err = g.admission.runRequest(ctx, bucket, minListingCost, func(bucket Bucket) (err error) {
+		results, err = g.purgeShards(ctx, bucket, prefix)
+		return err
+	})
+	return results, err
+}
+
+func (g *Gateway) purgeShards(ctx context.Context, bucket Bucket, prefix string) ([]WriteResult, error) {
 	queueContext, cancel := context.WithTimeout(ctx, sendTimeout)
 	defer cancel()
 	if g.purges.Acquire(queueContext, 1) != nil {

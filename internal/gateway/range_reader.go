@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/scheduler/fairshare"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
 )
 
@@ -29,6 +30,7 @@ type StallTolerantReader interface {
 // its client keeps up and the read-ahead budget has room, and otherwise pieces of streamBufferSize.
 type rangeReader struct {
 	gateway *Gateway
+	grant   fairshare.Grant // Of streamBufferSize.
 	ctx     context.Context //nolint:containedctx // io.Reader has no parameter for it.
 	cancel  context.CancelFunc
 	address shardrpc.Address
@@ -62,11 +64,12 @@ type fetch struct {
 
 // openRangeReader waits for the first bytes, so that the likeliest failures are
 // known before the caller commits to a response.
-func (g *Gateway) openRangeReader(ctx context.Context, address shardrpc.Address, parts []object.Part, offset, length int64) (io.ReadCloser, error) {
-	if err := g.admission.reserveMemory(ctx, g.admission.streams, streamBufferSize, memoryTimeout); err != nil {
+func (g *Gateway) openRangeReader(ctx context.Context, user object.UserID, address shardrpc.Address, parts []object.Part, offset, length int64) (io.ReadCloser, error) {
+	grant, err := g.admission.reserveMemory(ctx, g.admission.streams, user, streamBufferSize, memoryTimeout)
+	if err != nil {
 		return nil, err
 	}
-	r := &rangeReader{gateway: g, address: address, anchor: parts[0].Blob, rangePosition: rangePosition{parts, offset, length}, window: 2}
+	r := &rangeReader{gateway: g, grant: grant, address: address, anchor: parts[0].Blob, rangePosition: rangePosition{parts, offset, length}, window: 2}
 	g.admission.streamCount.Add(1)
 	r.stopRenewal = g.router.StartBlobRenewal(address, r.anchor)
 	r.ctx, r.cancel = context.WithCancel(ctx)
@@ -130,7 +133,7 @@ func (r *rangeReader) CopyTo(target io.Writer, stallTimeout time.Duration) (tota
 // takeStreamBuffer consumes up to streamBufferSize bytes of unread. It returns
 // them with a buffer that only the stream's own budget covers, which the caller recycles.
 func (r *rangeReader) takeStreamBuffer() (owned *buffer, data []byte) {
-	if first := r.fetches[0]; first.buffer.budget == nil {
+	if first := r.fetches[0]; !first.buffer.grant.IsHeld() {
 		data, r.fetches, r.unread = r.unread, r.fetches[1:], nil
 		return first.buffer, data
 	}
@@ -168,7 +171,7 @@ func (r *rangeReader) Close() error {
 	r.stopRenewal()
 	r.discardFetches()
 	r.gateway.admission.streamCount.Add(-1)
-	r.gateway.admission.streams.Release(streamBufferSize)
+	r.grant.Release()
 	*r = rangeReader{err: io.ErrClosedPipe}
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/pack"
+	"github.com/epochstore/epochstore/internal/scheduler/fairshare"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -20,6 +21,7 @@ type Object struct {
 	Record object.Record
 
 	gateway      *Gateway
+	user         object.UserID
 	address      shardrpc.Address
 	inline       []byte // The body from inlineOffset on, as far as it was selected.
 	inlineOffset int64
@@ -63,20 +65,20 @@ func (o *Object) OpenRange(ctx context.Context, offset, length int64) (io.ReadCl
 			return nil, fmt.Errorf("range of %d bytes at offset %d exceeds the result of the RangeSelector", length, offset)
 		}
 		// The body is in memory already, so waiting for the budget would bound nothing.
-		size := int64(len(o.inline))
-		if !o.gateway.admission.downloads.TryAcquire(size) {
+		grant, isGranted := o.gateway.admission.downloads.TryAcquire(o.user, int64(len(o.inline)))
+		if !isGranted {
 			o.gateway.admission.recycleBuffer(o.buffer)
 			o.inline, o.buffer = nil, nil
 			return nil, o.gateway.admission.refuseRequest()
 		}
 		reader := &inlineReader{
 			Reader:    bytes.NewReader(data),
-			admission: o.gateway.admission, buffer: o.buffer, payload: o.payload, size: size,
+			admission: o.gateway.admission, buffer: o.buffer, payload: o.payload, grant: grant,
 		}
 		o.inline, o.buffer, o.payload = nil, nil, nil
 		return reader, nil
 	}
-	return o.gateway.openRangeReader(ctx, o.address, content.Parts, offset, length)
+	return o.gateway.openRangeReader(ctx, o.user, o.address, content.Parts, offset, length)
 }
 
 // inlineReader charges an inline body to the download budget until it is closed.
@@ -85,16 +87,16 @@ type inlineReader struct {
 	admission *admission
 	buffer    *buffer
 	payload   []byte
-	size      int64
+	grant     fairshare.Grant
 }
 
 // Close implements io.Closer.
 func (r *inlineReader) Close() error {
 	r.Reset(nil)
-	r.admission.downloads.Release(r.size)
+	r.grant.Release()
 	r.admission.recycleBuffer(r.buffer)
 	transport.ReleasePayload(r.payload)
-	r.size, r.buffer, r.payload = 0, nil, nil
+	r.buffer, r.payload = nil, nil
 	return nil
 }
 
@@ -127,14 +129,15 @@ func (g *Gateway) GetRange(ctx context.Context, bucket Bucket, name string, id o
 	fetches, reservedSize := g.admission.inlineFetches, int64(0)
 	key := bucket.makeKey(name)
 	hasLocalReplica := g.server.HasLocalReplica(topology.FindShard(key, g.shardCount))
-	if !hasLocalReplica && fetches.TryAcquire(object.ChunkSize) {
-		reservedSize = object.ChunkSize
+	var grant fairshare.Grant
+	if !hasLocalReplica {
+		if grant, _ = fetches.TryAcquire(bucket.User, object.ChunkSize); grant.IsHeld() {
+			reservedSize = object.ChunkSize
+		}
 	}
 	for isRepeated := false; ; isRepeated = true {
 		found, err := g.readObject(ctx, bucket, name, id, max(reservedSize, object.MaxSmallBodySize), selectRange)
-		if reservedSize > 0 {
-			fetches.Release(reservedSize)
-		}
+		grant.Release()
 		if err != nil {
 			return nil, err
 		}
@@ -145,11 +148,11 @@ func (g *Gateway) GetRange(ctx context.Context, bucket Bucket, name string, id o
 		if reservedSize = content.Size; isRepeated { // The object has been replaced by a larger one.
 			reservedSize = object.ChunkSize
 		}
-		if err := g.admission.reserveMemory(ctx, fetches, reservedSize, fetchTimeout); err != nil {
+		if grant, err = g.admission.reserveMemory(ctx, fetches, bucket.User, reservedSize, fetchTimeout); err != nil {
 			return nil, err
 		}
 		if hasLocalReplica && found.readLocalBody(key.MakeVersionKey(found.Record.GetVersionID())) {
-			fetches.Release(reservedSize)
+			grant.Release()
 			return found, nil
 		}
 	}
@@ -200,10 +203,11 @@ func (o *Object) readPackedBody(ctx context.Context, packed *pack.Address) (err 
 	admission, size := o.gateway.admission, int64(packed.Length)
 	var target []byte
 	if size > object.MaxSmallBodySize {
-		if err := admission.reserveMemory(ctx, admission.downloads, size, memoryTimeout); err != nil {
+		grant, err := admission.reserveMemory(ctx, admission.downloads, o.user, size, memoryTimeout)
+		if err != nil {
 			return err
 		}
-		defer admission.downloads.Release(size)
+		defer grant.Release()
 		o.buffer = admission.borrowBuffer(size)
 		target = o.buffer.data
 	}
@@ -227,7 +231,7 @@ func (g *Gateway) locateObject(ctx context.Context, bucket Bucket, name string, 
 	if reply.Packed == nil && content.Size <= maxBodySize && content.IsInline() && (int64(len(reply.Body)) != content.Size || object.ComputeCRC(reply.Body) != content.InlineCRC) {
 		return Object{}, nil, fmt.Errorf("%w: the body of version %s from %s does not match its CRC", ErrUnavailable, content.Version, reply.address)
 	}
-	return Object{Record: *reply.Record, gateway: g, address: reply.address, inline: reply.Body, payload: reply.Payload}, reply.Packed, nil
+	return Object{Record: *reply.Record, gateway: g, user: bucket.User, address: reply.address, inline: reply.Body, payload: reply.Payload}, reply.Packed, nil
 }
 
 // recordReply is the answer of a shard to the read of one record.
@@ -260,10 +264,15 @@ type readEvidence struct {
 
 // runRead admits one read of bucket and validates its result. Every read of a shard passes through it, so none escapes the rules of a strict bucket.
 func (g *Gateway) runRead(ctx context.Context, bucket Bucket, read func(readScope) (readEvidence, error)) error {
-	if err := g.admission.beginRequest(); err != nil {
-		return err
-	}
-	defer g.admission.endRequest()
+	return g.runCostlyRead(ctx, bucket, smallRequestCost, read)
+}
+
+// runCostlyRead is runRead for a read of many rows.
+func (g *Gateway) runCostlyRead(ctx context.Context, bucket Bucket, cost int64, read func(readScope) (readEvidence, error)) error {
+	return g.admission.runRequest(ctx, bucket, cost, func(bucket Bucket) error { return g.runAdmittedRead(ctx, bucket, read) })
+}
+
+func (g *Gateway) runAdmittedRead(ctx context.Context, bucket Bucket, read func(readScope) (readEvidence, error)) error {
 	role, err := g.selectReadRole(ctx, bucket)
 	if err != nil {
 		return err

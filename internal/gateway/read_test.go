@@ -60,14 +60,13 @@ func TestStalledCopyFreesItsReadAheadAndResumes(t *testing.T) {
 		readAhead := h.admission.readAhead
 		// Without a read-ahead budget, the reader fetches into the stream's own buffer.
 		for _, budget := range []int64{readAheadBudget, object.ChunkSize, streamBufferSize, 0} {
-			require.NoError(t, readAhead.Acquire(h.ctx, readAheadBudget-budget))
+			held, _ := readAhead.Acquire(h.ctx, "", readAheadBudget-budget, time.Minute)
 			for _, period := range []int{1, 7, 16} {
 				for _, offset := range []int{0, 12345} {
 					target := &stallingWriter{period: period, onStall: func() {
-						if !readAhead.TryAcquire(budget) {
+						if readAhead.GetDemand() != readAheadBudget-budget {
 							t.Fatalf("budget=%d period=%d offset=%d: the stalled copy holds read-ahead memory", budget, period, offset)
 						}
-						readAhead.Release(budget)
 					}}
 					reader := require.Value(require.Value(h.GetObject(h.ctx, h.bucket, "chunked")).OpenRange(h.ctx, int64(offset), int64(len(data)-offset)))
 					count, err := reader.(StallTolerantReader).CopyTo(target, time.Millisecond)
@@ -77,7 +76,7 @@ func TestStalledCopyFreesItsReadAheadAndResumes(t *testing.T) {
 					require.NoError(t, reader.Close())
 				}
 			}
-			readAhead.Release(readAheadBudget - budget)
+			held.Release()
 		}
 	})
 }

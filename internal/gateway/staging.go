@@ -50,11 +50,16 @@ func convertStagingError(err error) error {
 	return convertError(err)
 }
 
+// isLeaderRefusal reports whether a request had no effect because a shard's leader is overloaded.
+func isLeaderRefusal(err error) bool {
+	return errors.Is(err, shardrpc.ErrOverloaded) && !errors.Is(err, ErrOutcomeUnknown)
+}
+
 func retryWhileOverloaded(ctx context.Context, transfer func() error) error {
 	start := time.Now()
 	for delay := minOverloadDelay; ; delay = min(2*delay, maxOverloadDelay) {
 		err := transfer()
-		if !errors.Is(err, shardrpc.ErrOverloaded) || time.Since(start) > overloadTimeout || wait.Sleep(ctx, delay) != nil {
+		if !isLeaderRefusal(err) || time.Since(start) > overloadTimeout || wait.Sleep(ctx, delay) != nil {
 			return err
 		}
 	}
@@ -62,11 +67,12 @@ func retryWhileOverloaded(ctx context.Context, transfer func() error) error {
 
 // restageBlob copies a staged blob to the other cluster, which became the
 // primary during the upload.
-func (g *Gateway) restageBlob(ctx context.Context, key object.Key, body *storedBody) error {
-	if err := g.admission.reserveMemory(ctx, g.admission.largeUploads, maxChunksInFlight*object.ChunkSize, memoryTimeout); err != nil {
+func (g *Gateway) restageBlob(ctx context.Context, user object.UserID, key object.Key, body *storedBody) error {
+	grant, err := g.admission.reserveMemory(ctx, g.admission.largeUploads, user, maxChunksInFlight*object.ChunkSize, memoryTimeout)
+	if err != nil {
 		return err
 	}
-	defer g.admission.largeUploads.Release(maxChunksInFlight * object.ChunkSize)
+	defer grant.Release()
 	from, to := g.findAddress(body.stagedIn, key), g.findAddress(body.stagedIn.GetPeer(), key)
 	transfers, ctx := errgroup.WithContext(ctx)
 	transfers.SetLimit(maxChunksInFlight)

@@ -35,7 +35,7 @@ func (g *Gateway) AddSelfCopy(ctx context.Context, bucket Bucket, name string, s
 }
 
 func (g *Gateway) putBody(ctx context.Context, bucket Bucket, write *pendingWrite, body Body) (WriteResult, error) {
-	stored, err := g.storeBody(ctx, write.Key, body, true)
+	stored, err := g.storeBody(ctx, bucket.User, write.Key, body, true)
 	if err != nil {
 		return WriteResult{}, err
 	}
@@ -104,8 +104,6 @@ func (g *Gateway) DeleteObjects(ctx context.Context, bucket Bucket, deletions []
 	writes.SetLimit(maxConcurrentCommands)
 	for index, deletion := range deletions {
 		writes.Go(func() error {
-			g.admission.exemptCount.Add(1)
-			defer g.admission.exemptCount.Add(-1)
 			results[index].WriteResult, results[index].Err = g.DeleteVersion(ctx, bucket, deletion)
 			return nil
 		})

@@ -165,8 +165,8 @@ func TestUploadsBeyondMemoryBudgetAreRefused(t *testing.T) {
 
 func TestSmallBodyOfUnknownSizeNeedsNoLargeBuffer(t *testing.T) {
 	runHarness(t, func(h *harness) {
-		h.admission.largeUploads.TryAcquire(largeUploadBudget)
-		defer h.admission.largeUploads.Release(largeUploadBudget)
+		held, _ := h.admission.largeUploads.TryAcquire("", largeUploadBudget)
+		defer held.Release()
 		for size, expected := range map[int]error{0: nil, 1000: nil, object.MaxSmallBodySize: nil, object.MaxSmallBodySize + 1: ErrOverloaded} {
 			data := makeData(size)
 			body := newBody(data, nil)

@@ -64,13 +64,14 @@ func (n *Node) startDataPath() error {
 	n.startFeeds(router, server)
 
 	n.gateway = gateway.New(gateway.Options{
-		Packs:   n.packs,
-		Node:    n.options.ID,
-		Control: n.control,
-		Router:  router,
-		Server:  server,
-		Now:     n.options.Now,
-		Stages:  n.host.GetStages(),
+		Transport: n.transport,
+		Packs:     n.packs,
+		Node:      n.options.ID,
+		Control:   n.control,
+		Router:    router,
+		Server:    server,
+		Now:       n.options.Now,
+		Stages:    n.host.GetStages(),
 	})
 	return nil
 }

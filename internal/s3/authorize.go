@@ -22,7 +22,7 @@ func (r *request) authorizeBucket() (err error) {
 		return err
 	}
 	r.bucket.AccessKeyID, r.bucket.Authorizer, r.bucket.Pulls = r.identity.AccessKeyID, r, &r.pulls
-	r.bucket.Client = r
+	r.bucket.Client, r.bucket.User = r, r.identity.User
 	r.resetGranted()
 	versionError := r.selectVersion()
 	if needed := r.makeAccess(); needed.action != 0 {

@@ -34,6 +34,8 @@ const (
 	// twice the "timeout client" of haproxy.cfg, because the proxy may have to read twice before its TCP window opens.
 	proxyTimeout  = 30 * time.Minute
 	acceptBackoff = 100 * time.Millisecond
+	// evictionSampleSize bounds the work of each accept in a flood of connections.
+	evictionSampleSize = 128
 )
 
 // clientListener wraps accepted connections and bounds their number.
@@ -204,16 +206,24 @@ func (s *connectionSet) checkMemory(size int64) error {
 }
 
 // addConnection reports whether connection fits within limit. At the limit it
-// closes the least recently used connection that is not busy, so that idle and
+// closes the least recently used of a sample of the connections that are not busy,
+// so that idle and
 // stalled clients cannot lock others out.
 func (s *connectionSet) addConnection(connection *clientConnection, limit int) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(s.members) >= limit {
 		var oldest *clientConnection
+		sampleCount := 0
 		for member := range s.members {
-			if !member.isBusy.Load() && (oldest == nil || member.lastUse.Load() < oldest.lastUse.Load()) {
+			if member.isBusy.Load() {
+				continue
+			}
+			if oldest == nil || member.lastUse.Load() < oldest.lastUse.Load() {
 				oldest = member
+			}
+			if sampleCount++; sampleCount == evictionSampleSize {
+				break
 			}
 		}
 		if oldest == nil {

@@ -40,6 +40,7 @@ func postObject(r *request) error {
 		return err
 	}
 	r.identity, r.bucket.AccessKeyID = auth.Identity{User: permit.User, Session: permit.Session}, permit.AccessKeyID
+	r.bucket.User = permit.User
 	if err := r.authorizeAccess(access{action: policy.PutObject, key: r.key, isPreliminary: true}); err != nil {
 		return err
 	}

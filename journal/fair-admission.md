@@ -1,0 +1,49 @@
+# Sharing a node among users
+
+## Problem
+
+One user offered 2.5 times the capacity beside another who sent 100 requests a second. Every limit refused both alike, and the shards' FIFO queues held about a second of work.
+The light user lost 29% of its requests, and its median write went from 2 to 470 ms.
+
+## Design
+
+- `fairshare.Semaphore` serves the user who holds least. It backs the requests to the shards and each budget of memory that can refuse one. It replaced the limit on pending requests,
+  the refusal in the overload detector, the separate queue of listings with its two limits, the exemptions, and the uploads' own waiting rules.
+- A fair order at the gateway does nothing for queues behind it: the leaders' windows, the disks, the run queues. So under overload a delay-based window keeps those short.
+  Per-user queues at the leaders were not built. They need a user in every RPC, and would leave the other queues as they are.
+- The window costs goodput, so it applies only while the cluster has several users. A busy gateway asks the others, because the light user may use another gateway.
+
+## Method
+
+2 x 3 nodes with two threads each on four cores, the generator on three others, data in memory, on a machine with other load. Capacity is the goodput of 512 clients (96 for photos and listings),
+and varied by 25% between runs. Then 2.5 times that is offered for 15 s with at most 12,000 requests outstanding, and the last 10 s are measured. Photos have 150 KB, on disks capped at 30 MB/s. Listings have 1,000 entries.
+The light user's writes have a median of about 2 ms and a p99 of 3 to 15 ms without that load.
+
+## What failed
+
+Single runs, in the order of the changes. Each row includes those above.
+
+| Variant | Small writes: goodput, light p50 | Listings | Photos |
+|---|---|---|---|
+| Window at 3 times the probe, immediate refusals | 66%, 263 ms | 69%, 145 ms | 90%, 61 ms |
+| Refusals delayed by 1 s, no FIFO throttle for the processor | 64%, 121 ms | 78%, 145 ms | |
+| No shrinking below 80% of the peak goodput, sampled eviction of connections | 64%, 51 ms | 78%, 160 ms | |
+| 4 times the probe, 90% of the peak, a target that rises slowly | 77%, 34 ms | 88%, 52 ms | 107%, 65 ms |
+| 5 times the probe | 80%, 152 ms | 63%, 47 ms | 98%, 120 ms |
+
+- Immediate refusals came back at 13,000 a second and took the processors.
+- Without a floor on goodput, a node that was slow for another reason shrank its window to 5. Clients' connections then gathered there, and each accept scanned 8,192 of them.
+- A probe that met a garbage collection set a target five times too high. Hence the lower of two probes.
+- The first samples after a probe meet empty queues, and doubled the window every 4 s.
+- A light user was defined against what others hold. During a probe they hold almost nothing, so its reads waited 700 ms. It is now defined against what they hold and await.
+- Closed-loop clients that wait for one batch send nothing for over 500 ms, which looked like recovery.
+
+## What remains
+
+The aim was 85% goodput with the light user's p99 within three times its baseline. The latency is missed by far. Full batches need a queue: at 512 clients, which define the capacity, the light user's
+median is already 26 ms. A window small enough for 10 ms gives up a third of the goodput. Beyond that, nodes with two threads and thousands of connections showed stalls of 100 to 200 ms at any window.
+Garbage collection is the suspect, at 7 to 12% of the CPU time, but no trace has confirmed it. Both aims together need priority inside the shards' queues and the runtime's.
+
+A queue in a node's network interface, before the gateway reads a request, is invisible to the detector.
+
+An admitted small write costs 0.24 to 0.29 µs and no allocation for its buffer's budget and its turn, of over 100 µs in all.

@@ -98,9 +98,6 @@ func (s *Scheduler) ObserveSyncLatency(latency time.Duration) {
 func (s *Scheduler) GetSlowdowns() (processors, disks float64) {
 	processors = s.applyGovernor.getSlowdown()
 	disks = max(s.writeGovernor.getSlowdown(), s.syncGovernor.getSlowdown())
-	if s.saturation.isSaturated() { // Every stage of a write waits for a processor, and other processes cause most of that.
-		processors, disks = min(max(processors, disks), lastingSlowdown), max(s.syncGovernor.getSlowdown()/lastingSlowdown, 1)
-	}
 	if s.isFlushBehind.Load() {
 		processors = maxSlowdown
 	}

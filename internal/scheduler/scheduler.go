@@ -32,9 +32,6 @@ type Scheduler struct {
 	applyGovernor, writeGovernor, syncGovernor governor
 	isFlushBehind                              atomic.Bool
 
-	saturation saturation
-	batches    timeShare // It follows saturation.
-
 	network     *network
 	processors  timeShare
 	commandCost atomic.Int64 // The time that a recent elastic command took to apply.
@@ -53,7 +50,6 @@ func New() *Scheduler {
 	s := &Scheduler{startTime: time.Now(), peers: map[topology.NodeID]*Resource{}}
 	s.network = newNetwork(s)
 	s.processors.initialize(s.getElasticProcessorCount, &s.applyGovernor, &s.writeGovernor)
-	s.batches.initialize(s.getBatchCapacity)
 	return s
 }
 

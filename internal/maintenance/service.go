@@ -58,6 +58,7 @@ type worker struct {
 	*Leader
 
 	hasStoredStable atomic.Bool // See storeStableVersion.
+	deferralStart   time.Time   // See defersTombstones.
 }
 
 func (s *Service) newWorker(leader *Leader) *worker { return &worker{Service: s, Leader: leader} }

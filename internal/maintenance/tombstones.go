@@ -14,6 +14,8 @@ const (
 	sweepInterval     = time.Second
 	// tombstonesPerCommand is about one scheduler slice of lookups that miss the row cache.
 	tombstonesPerCommand = 64
+	// maxTombstoneDeferral bounds the wait of a drained shard for the others, whose drain may have stalled.
+	maxTombstoneDeferral = 10 * time.Second
 )
 
 // collectTombstones removes the tombstones that no offer can contradict any more.
@@ -26,6 +28,9 @@ func (w *worker) collectTombstones(ctx context.Context) error {
 	if err := w.storeStableVersion(ctx, stable); err != nil {
 		return err
 	}
+	if w.defersTombstones() {
+		return nil
+	}
 	for {
 		command := &shard.CollectTombstones{
 			Stable: stable, Time: w.options.Now().UnixMilli(), Limit: tombstonesPerCommand, ClusterVersion: w.options.GetConfiguration().ClusterVersion,
@@ -37,6 +42,19 @@ func (w *worker) collectTombstones(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// defersTombstones reports whether the shard has just drained, while others have not. The drain has made all
+// of its tombstones collectable at once, and their lookups would compete with the last shards.
+func (w *worker) defersTombstones() bool {
+	if !w.options.GetConfiguration().HasUndrainedEpoch() {
+		w.deferralStart = time.Time{}
+		return false
+	}
+	if w.deferralStart.IsZero() {
+		w.deferralStart = time.Now()
+	}
+	return time.Since(w.deferralStart) < maxTombstoneDeferral
 }
 
 // storeStableVersion commits stable once per leadership, if either cluster has rebuilt or restored the shard.

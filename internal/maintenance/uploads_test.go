@@ -41,6 +41,7 @@ type maintainedShard struct {
 	leaderClockError atomic.Int64
 	leaseEpoch       atomic.Uint32          // Zero without a lease.
 	onAcquire        atomic.Pointer[func()] // Runs once, between a scan and the commit of its expiries.
+	stableEpoch      atomic.Uint32
 	configuration    atomic.Pointer[control.Configuration]
 }
 
@@ -65,7 +66,9 @@ func startMaintainedShard(t *testing.T) *maintainedShard {
 		ArePackDisksFull: func() bool { return false },
 		IsSpaceLow:       func() bool { return false },
 		Host:             host, GetConfiguration: s.configuration.Load, Scheduler: scheduler.New(), Logger: logger,
-		GetStableVersion: func(topology.ShardID) (object.Version, error) { return object.Version{}, nil },
+		GetStableVersion: func(topology.ShardID) (object.Version, error) {
+			return object.Version{Epoch: object.Epoch(s.stableEpoch.Load())}, nil
+		},
 		Now: func() time.Time {
 			return time.Now().Add(time.Duration(s.clockOffset.Load() + s.leaderClockError.Load()))
 		},

@@ -1,0 +1,25 @@
+package maintenance
+
+import (
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/testutil/require"
+)
+
+func TestDrainedShardDefersItsTombstonesForABoundedTime(t *testing.T) {
+	runLifecycleTest(t, "", func(f *lifecycleFixture) {
+		key := object.Key{Bucket: f.bucket.ID, Name: "deleted"}
+		f.applyWrite(key.Name, shard.Write{Operation: shard.OperationDelete})
+		f.setUndrainedKeys()
+		f.stableEpoch.Store(uint32(f.Shard.GetEpoch()))
+		if time.Sleep(maxTombstoneDeferral - tombstoneInterval); require.Value(f.Shard.GetRecord(key)) == nil {
+			t.Fatalf("the tombstone was collected within %v, while other shards were undrained", maxTombstoneDeferral)
+		}
+		if time.Sleep(4 * tombstoneInterval); require.Value(f.Shard.GetRecord(key)) != nil {
+			t.Fatalf("the tombstone remains after %v", maxTombstoneDeferral)
+		}
+	})
+}

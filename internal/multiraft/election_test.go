@@ -27,19 +27,19 @@ func TestConcurrentCampaignsDoNotSplitTheVote(t *testing.T) {
 
 func TestRestartedShardNeedsNoElectionTimeout(t *testing.T) {
 	for name, test := range map[string]struct {
-		restart      func(*testCluster)
-		maxTickCount time.Duration
+		restart     func(*testCluster)
+		maxDuration time.Duration
 	}{
 		"preferred leader is absent": {func(c *testCluster) {
 			c.crash(threeNodes...)
 			c.start(node1, node2)
-		}, absentVoterTicks + 2},
+		}, (absentVoterTicks + 2) * tickInterval},
 		"preferred leader lacks the last entry": {func(c *testCluster) {
 			c.crash(node0)
 			c.write(1)
 			c.crash(node1, node2)
 			c.start(threeNodes...)
-		}, 3},
+		}, 3 * tickInterval},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, 0, threeNodes, func(c *testCluster) {
@@ -48,8 +48,8 @@ func TestRestartedShardNeedsNoElectionTimeout(t *testing.T) {
 				test.restart(c)
 				start := time.Now()
 				c.waitUntil("the shard has a leader", func() bool { return c.findLeader() != 0 })
-				if elapsed := time.Since(start); elapsed > test.maxTickCount*tickInterval {
-					c.t.Errorf("the election took %v, expected at most %d ticks", elapsed, int(test.maxTickCount))
+				if elapsed := time.Since(start); elapsed > test.maxDuration {
+					c.t.Errorf("the election took %v, expected at most %v", elapsed, test.maxDuration)
 				}
 				elected := time.Now()
 				if c.getHost(node0) == nil {

@@ -30,7 +30,7 @@ So the pass was either unlimited, which caused the worst second of users' latenc
 | A standby's corrections are elastic while they keep a schedule of 3 s, and urgent at a bounded rate otherwise | Seven cores, one run each: deletes after 8.1 s with a wholly elastic pass, and 3.8 s with the schedule |
 | A probe reports a leader that still replays | The last row below, with two changes that do not shorten a start. Requests now wait for the replay, where they were stale |
 | After a restart, the other voters campaign 0.3 s after each more preferred one that could win | In virtual time, under 0.3 s if the preferred leader lacks the last entry, and under 0.7 s if it is absent |
-| That first leader stays for 5 s | Not measured. It prevents the transfers above |
+| That first leader stays for 15 s | Not measured. It covers the transfers above, and gives the detector of slow nodes time |
 | A shard that has drained collects no tombstones for up to 10 s, while others have not | On seven cores that was 1.6 of the 60 core-seconds of a drain, all in its last seconds. Not timed |
 
 The default `bench failback` on 32 quiet cores, two runs of each variant in turn, without encryption and without the final reads. The host took 5% of the time of the first pair of runs.

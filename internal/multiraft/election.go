@@ -15,7 +15,7 @@ const (
 	// startupTicks is how long after its confirmation a replica without a leader campaigns on every tick.
 	startupTicks           = 10
 	startupStaggerTicks    = 3
-	restartLeadershipTicks = 50
+	restartLeadershipTicks = 150
 )
 
 // campaign is a replica's latest pre-vote round.
@@ -117,7 +117,7 @@ func (r *replica) isStartupCampaignDue() bool {
 }
 
 // isNewAfterRestart reports whether this leader's term is the first after the restart of its shard, and younger than restartLeadershipTicks.
-// The first seconds of a drain ship its corrections. A transfer would interrupt them, for a node that was too slow to win.
+// A transfer would interrupt a drain for seconds, in favor of a node that was too slow to win.
 func (r *replica) isNewAfterRestart() bool {
 	isFirstLeader := r.leaderContact.node == 0 && r.leader.startTick-r.confirmation.confirmedTick <= startupTicks
 	return isFirstLeader && !r.confirmation.isEmpty && !r.group.id.IsControl() && r.loop.tick-r.leader.startTick < restartLeadershipTicks

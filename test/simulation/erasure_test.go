@@ -203,6 +203,21 @@ func TestIdleClustersEraseWithinTheDeadlineDespiteRestart(t *testing.T) {
 	})
 }
 
+func TestCompactHurriesAPeriodicPassThatAwaitsCheckpoints(t *testing.T) {
+	runErasureTest(t, func(f *erasureFixture) {
+		const passCheckInterval, maxDuration = 10 * time.Second, 5 * time.Second
+		f.putObject(rand.Text(), 1<<10)
+		for _, m := range f.machines {
+			m.clockOffset.Store(int64(control.DefaultErasureDeadline / 2))
+		}
+		time.Sleep(passCheckInterval)
+		start := time.Now()
+		if f.runCompact(); time.Since(start) > maxDuration {
+			f.t.Errorf("compact took %v during a periodic pass, expected at most %v", time.Since(start), maxDuration)
+		}
+	})
+}
+
 func TestSupersededObjectIsErasedOnlyAfterItsRetention(t *testing.T) {
 	runErasureTest(t, func(f *erasureFixture) {
 		heal := f.cutRoutes(func(r route) bool { return r.isBetweenSites() && r.to.GetSite() == r.from.GetSite().GetPeer() })

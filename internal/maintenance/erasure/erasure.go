@@ -73,6 +73,8 @@ type Service struct {
 	running   sync.WaitGroup
 	passLock  *semaphore.Weighted
 	passError atomic.Pointer[error]
+	// hurryCount is the number of calls of EraseNow that wait for a pass.
+	hurryCount atomic.Int32
 }
 
 // Start runs a pass whenever one is due.
@@ -95,6 +97,8 @@ func (s *Service) Close() {
 // EraseNow runs a pass as fast as users' requests allow. A periodic pass in progress ends first, at the same speed.
 func (s *Service) EraseNow(ctx context.Context) error {
 	defer s.options.Store.HurryCompactions()()
+	s.hurryCount.Add(1)
+	defer s.hurryCount.Add(-1)
 	return s.runPass(ctx, 0)
 }
 
@@ -178,7 +182,7 @@ func (s *Service) findOldestShardErasure() time.Time {
 func (s *Service) releaseSegments(ctx context.Context, checkpointInterval time.Duration) (err error) {
 	var requestedAt time.Time
 	for segment := s.options.Log.Rotate(); err == nil && s.options.Store.GetRetentionFloor() < segment; {
-		if time.Since(requestedAt) >= checkpointInterval {
+		if s.hurryCount.Load() > 0 || time.Since(requestedAt) >= checkpointInterval {
 			s.options.Host.RequestCheckpoint()
 			requestedAt = time.Now()
 		}

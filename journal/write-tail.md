@@ -38,6 +38,16 @@ Fragments have their own connections. TCP's BBR paced the Raft connections at ov
 That reverses [an earlier finding](slow-nodes.md#marking-only-a-node-whose-demotion-pays), from the time when a leader encoded its shard's bodies. The threshold lies between the round trips of the two runs:
 in the first one's baseline all nodes were within 1.3 times the median, and in the second's the two noisy ones were at 2.2 and 3.1 times.
 
+The first rule used the slow nodes' round trip, the lower median over a node's peers. On 2 x 15 machines it marked the four noisiest. **On 2 x 40 it also marked nodes with almost no stolen time.**
+Once a node's neighbors led nothing, its only measured peers were its noisy followers. Those marks used up the limit, and later slow marks then displaced true ones, so leadership moved onto nodes with half of their time stolen. That run had 39 changes of leader during the drain.
+
+| Change | Reason |
+|---|---|
+| The shortest round trip to at least two unmarked peers | No peer can make a node late |
+| The duration of syncs counts too | It involves no peer, and has thousands of samples. Before that drain, the six nodes above 2.25 times its median were the six with over 40% of stolen time |
+| No mark displaces another, and a mark lasts at least a minute | Each change of leader interrupts a drain |
+| Marks are applied in the order of their detection | Computing all leaders anew had also moved unrelated shards |
+
 **A draining standby does not rebalance its leaders** in the first 30 s of their terms. Each change of a sender's leader cost its shard 2 to 4 s, and in one run on 2 x 15 machines two shards
 returned twice to a preferred leader with 60% of stolen time. A slow or stalled leader still hands over. The gain was not measured.
 

@@ -21,7 +21,8 @@ type Health struct {
 	SlowNodes []SlowNode `json:"slow_nodes,omitempty"`
 	// OtherSlowNodes lists the slow nodes that keep their work, because too many are slow.
 	OtherSlowNodes []SlowNode `json:"other_slow_nodes,omitempty"`
-	// LateNodes lists the nodes of the primary that answer somewhat later than the others. They lose only their leaderships.
+	// LateNodes lists the nodes of the primary that answer somewhat later than the others. They lose only their
+	// leaderships. They are in the order of their detection, and may also be slow.
 	LateNodes []topology.NodeID `json:"late_nodes,omitempty"`
 }
 

@@ -56,9 +56,7 @@ func (c *Configuration) ListAssignments(node topology.NodeID) []multiraft.Assign
 	}
 	if cluster := c.Clusters[node.GetSite()]; cluster != nil {
 		slowNodes := cluster.Health.ListSlowNodeIDs()
-		// The first step prefers a late node to a slow one in a shard that has no other replica.
-		shards := placement.ReplaceLeaders(placement.ReplaceLeaders(cluster.Placement, slowNodes), slices.Concat(slowNodes, cluster.Health.LateNodes))
-		for shard, replicas := range shards {
+		for shard, replicas := range placement.SelectLeaders(cluster.Placement, cluster.Health.LateNodes, slowNodes) {
 			if slices.Contains(replicas, node) || slices.Contains(cluster.Departing[topology.ShardID(shard)], node) {
 				restore := cluster.Restores[topology.ShardID(shard)]
 				assignments = append(assignments, multiraft.Assignment{

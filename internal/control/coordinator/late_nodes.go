@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -12,11 +13,11 @@ import (
 // A write crosses its leader's network four times, and a shard can exclude a follower but not its leader. So a node that is
 // far from slow still sets the cluster's p99 while it leads. journal/write-tail.md gives the reasons for these values.
 const (
-	// A late node exceeds the median round trip by lateExcessFactor times that median, and by at least minLateExcess.
-	lateExcessFactor = 0.75
-	minLateExcess    = 2500 * time.Microsecond
-	// Above maxNormalRoundTrip the cluster is overloaded, and fewer leaders would make that worse.
-	maxNormalRoundTrip = 10 * time.Millisecond
+	// A late node exceeds the median of a latency by these multiples of that median, and by at least minLateExcess.
+	roundTripExcessFactor, syncExcessFactor = 0.75, 1.25
+	minLateExcess                           = 2500 * time.Microsecond
+	// A median above maxNormalLatency means that the cluster is overloaded, and fewer leaders would make that worse.
+	maxNormalLatency = 10 * time.Millisecond
 	// A node's severity is averaged over about severityRoundCount rounds. One round counts as at
 	// most maxRoundSeverity, so that a stall, which stays in the reports for a second, makes no node late.
 	severityRoundCount = int(2 * time.Second / planInterval)
@@ -25,53 +26,81 @@ const (
 	maxLateTrafficRatio = 1.5
 	// maxAvoidedPercent bounds the slow and late nodes together, so the others lead at most two thirds more shards.
 	maxAvoidedPercent = 40
+	// A late node must be normal lateRecoveryFactor times as long as a slow one. Its return gains little, and interrupts its shards' drains.
+	lateRecoveryFactor = 4
 )
 
 // lateNodeDetector holds the history of each node. A new control leader starts with an empty one.
 type lateNodeDetector map[topology.NodeID]*latenessHistory
 
 type latenessHistory struct {
-	severity float64 // The mean excess over the median round trip, as a multiple of a late node's.
+	severity float64 // The mean excess over a median, as a multiple of a late node's.
 	recovery recoveryTimer
 }
 
-// evaluateRound adds the current reports to the histories, and returns the nodes of site that are late now and not among slowNodes.
+// evaluateRound adds the current reports to the histories, and returns Health.LateNodes of site.
 func (d lateNodeDetector) evaluateRound(v *view, site topology.Site, slowNodes []control.SlowNode) []topology.NodeID {
 	if site != v.configuration.GetPrimary() {
 		return nil
 	}
-	nodes, roundTrips := v.configuration.ListNodeIDs(site), v.measureSignals(site)[0]
-	previous, ordinaryTraffic := v.configuration.Clusters[site].Health.LateNodes, v.getOrdinaryTraffic(nodes)
-	mayAddNodes := len(roundTrips.sorted) >= 3 && getLowerMedian(roundTrips.sorted) <= maxNormalRoundTrip && ordinaryTraffic > minBusyTrafficBytes
-	var kept, candidates []topology.NodeID
+	nodes, previous := v.configuration.ListNodeIDs(site), v.configuration.Clusters[site].Health.LateNodes
+	isAvoided := func(node topology.NodeID) bool {
+		return slices.Contains(previous, node) || control.FindSymptom(slowNodes, node) != ""
+	}
+	measured, ordinaryTraffic := v.collectLatencies(site), v.getOrdinaryTraffic(nodes)
+	severities := measureSeverities(measured.syncs, syncExcessFactor)
+	for node, severity := range measureSeverities(findShortestRoundTrips(measured, isAvoided), roundTripExcessFactor) {
+		severities[node] = max(severities[node], severity)
+	}
+	var candidates []topology.NodeID
+	freeCount := len(nodes) * maxAvoidedPercent / 100
 	for _, node := range nodes {
 		if d[node] == nil {
 			d[node] = new(latenessHistory)
 		}
-		history, wasLate := d[node], slices.Contains(previous, node)
-		history.severity += (getLateSeverity(roundTrips, node) - history.severity) / float64(severityRoundCount)
-		history.recovery.addRound(history.severity >= 0.5, wasLate)
-		switch {
-		case control.FindSymptom(slowNodes, node) != "":
-		case wasLate && !history.recovery.hasRecovered():
-			kept = append(kept, node)
-		case mayAddNodes && history.severity >= 1 && v.getTraffic(node) <= maxLateTrafficRatio*ordinaryTraffic:
+		history := d[node]
+		history.severity += (min(severities[node], maxRoundSeverity) - history.severity) / float64(severityRoundCount)
+		history.recovery.addRound(history.severity >= 0.5, slices.Contains(previous, node))
+		if isAvoided(node) {
+			freeCount--
+		} else if history.severity >= 1 && ordinaryTraffic > minBusyTrafficBytes && v.getTraffic(node) <= maxLateTrafficRatio*ordinaryTraffic {
 			candidates = append(candidates, node)
 		}
 	}
-	slices.SortStableFunc(candidates, func(x, y topology.NodeID) int { return cmp.Compare(d[y].severity, d[x].severity) })
-	late := slices.Concat(kept, candidates)
-	late = late[:min(len(late), max(len(nodes)*maxAvoidedPercent/100-len(slowNodes), 0))]
-	slices.Sort(late)
-	return late
+	slices.SortStableFunc(candidates, func(x, y topology.NodeID) int { return cmp.Compare(severities[y], severities[x]) })
+	kept := slices.DeleteFunc(slices.Clone(previous), func(node topology.NodeID) bool {
+		return !slices.Contains(nodes, node) || d[node].recovery.hasRecovered(lateRecoveryFactor)
+	})
+	return append(kept, candidates[:min(len(candidates), max(freeCount, 0))]...)
 }
 
-// getLateSeverity returns zero for a node without a measurement.
-func getLateSeverity(roundTrips signal, node topology.NodeID) float64 {
-	latency, found := roundTrips.latencies[node]
-	if !found {
-		return 0
+// findShortestRoundTrips returns each node's shortest round trip to a peer that is not avoided, if it has two such peers.
+// A round trip is long if either end is late. A leader's followers are its only peers once they lead nothing themselves.
+func findShortestRoundTrips(measured nodeLatencies, isAvoided func(topology.NodeID) bool) map[topology.NodeID]time.Duration {
+	shortest := map[topology.NodeID]time.Duration{}
+	for node, byPeer := range measured.roundTrips {
+		var roundTrips []time.Duration
+		for peer, roundTrip := range byPeer {
+			if !isAvoided(peer) {
+				roundTrips = append(roundTrips, roundTrip)
+			}
+		}
+		if len(roundTrips) >= 2 || len(roundTrips) == 1 && isAvoided(node) {
+			shortest[node] = slices.Min(roundTrips)
+		}
 	}
-	median := getLowerMedian(roundTrips.sorted)
-	return min(max(float64(latency-median), 0)/max(lateExcessFactor*float64(median), float64(minLateExcess)), maxRoundSeverity)
+	return shortest
+}
+
+// measureSeverities returns the excess of each node in latencies over their median, as a multiple of a late node's.
+func measureSeverities(latencies map[topology.NodeID]time.Duration, excessFactor float64) map[topology.NodeID]float64 {
+	severities, sorted := map[topology.NodeID]float64{}, slices.Sorted(maps.Values(latencies))
+	if len(sorted) < 3 || getLowerMedian(sorted) > maxNormalLatency {
+		return severities
+	}
+	median := getLowerMedian(sorted)
+	for node, latency := range latencies {
+		severities[node] = max(float64(latency-median), 0) / max(excessFactor*float64(median), float64(minLateExcess))
+	}
+	return severities
 }

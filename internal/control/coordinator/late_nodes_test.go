@@ -44,11 +44,34 @@ func TestTwoOfFiveNodesAreLateUntilTheyRecover(t *testing.T) {
 		t.Fatalf("nodes %v are late after 3 s, expected 1 and 3", late)
 	}
 	ring.delays[1] = 0
-	if late := ring.runFor(10 * time.Second); !slices.Equal(late, []int{1, 3}) {
-		t.Errorf("nodes %v are late 10 s after the recovery of node 1, expected 1 and 3", late)
+	if late := ring.runFor(55 * time.Second); !slices.Equal(late, []int{1, 3}) {
+		t.Errorf("nodes %v are late 55 s after the recovery of node 1, expected 1 and 3", late)
 	}
 	if late := ring.runFor(10 * time.Second); !slices.Equal(late, []int{3}) {
-		t.Errorf("nodes %v are late 20 s after the recovery of node 1, expected 3", late)
+		t.Errorf("nodes %v are late 65 s after the recovery of node 1, expected 3", late)
+	}
+}
+
+func TestNodeWithLongSyncsIsLate(t *testing.T) {
+	ring := newLateRing(5)
+	ring.syncs = map[int]time.Duration{0: 2 * time.Millisecond, 1: 4 * time.Millisecond, 2: 2 * time.Millisecond, 3: 9 * time.Millisecond, 4: 2 * time.Millisecond}
+	if late := ring.runFor(10 * time.Second); !slices.Equal(late, []int{3}) {
+		t.Errorf("nodes %v are late, expected 3", late)
+	}
+}
+
+// Three of the four peers of node 8 are late. Later it shares no leader's heartbeats with the fourth.
+func TestNeighborsOfLateNodesAreNotLate(t *testing.T) {
+	ring := newLateRing(20)
+	ring.delays[6], ring.delays[7], ring.delays[9] = 6*time.Millisecond, 6*time.Millisecond, 6*time.Millisecond
+	ring.runFor(10 * time.Second)
+	for range time.Minute / planInterval {
+		ring.drawReports()
+		delete(ring.view.reports[getRingNode(8)].Latencies.RoundTrips, getRingNode(10))
+		ring.health.LateNodes = ring.lateNodes.evaluateRound(&ring.view, topology.ClusterA, nil)
+	}
+	if late := slices.Sorted(slices.Values(ring.runFor(planInterval))); !slices.Equal(late, []int{6, 7, 9}) {
+		t.Errorf("nodes %v are late, expected 6, 7 and 9", late)
 	}
 }
 

@@ -44,4 +44,7 @@ func (t *recoveryTimer) getRecoveryRoundCount() int {
 	return cmp.Or(t.recoveryRoundCount, minRecoveryRoundCount)
 }
 
-func (t *recoveryTimer) hasRecovered() bool { return t.normalRounds >= t.getRecoveryRoundCount() }
+// hasRecovered reports whether the node has been normal for factor times its recovery time.
+func (t *recoveryTimer) hasRecovered(factor int) bool {
+	return t.normalRounds >= factor*t.getRecoveryRoundCount()
+}

@@ -108,11 +108,15 @@ func (s signal) isOutlier(node topology.NodeID, groups nodeGroups) bool {
 
 func (s signal) isElevated(node topology.NodeID) bool { return s.getSeverity(node) >= 0.5 }
 
-// measureSignals derives the nodes' latencies from their reports, the round trips first. A round trip counts for both
-// of its ends, and a node gets the lower median over at least two peers, so no single peer can make it slow.
-func (v *view) measureSignals(site topology.Site) []signal {
-	syncs, roundTrips := map[topology.NodeID]time.Duration{}, map[topology.NodeID]time.Duration{}
-	processorWaits := map[topology.NodeID]time.Duration{}
+// nodeLatencies holds the latencies of one cluster's nodes that have a measurement.
+type nodeLatencies struct {
+	syncs, processorWaits map[topology.NodeID]time.Duration
+	// roundTrips is indexed by both ends, in either order.
+	roundTrips map[topology.NodeID]map[topology.NodeID]time.Duration
+}
+
+func (v *view) collectLatencies(site topology.Site) nodeLatencies {
+	syncs, processorWaits := map[topology.NodeID]time.Duration{}, map[topology.NodeID]time.Duration{}
 	byPeer := map[topology.NodeID]map[topology.NodeID]time.Duration{}
 	for _, node := range v.configuration.ListNodeIDs(site) {
 		byPeer[node] = map[topology.NodeID]time.Duration{}
@@ -133,15 +137,21 @@ func (v *view) measureSignals(site topology.Site) []signal {
 			}
 		}
 	}
-	for node, latencies := range byPeer {
+	return nodeLatencies{syncs: syncs, processorWaits: processorWaits, roundTrips: byPeer}
+}
+
+// measureSignals gives a node the lower median of its round trips to at least two peers, so no single peer can make it slow.
+func (v *view) measureSignals(site topology.Site) []signal {
+	measured, roundTrips := v.collectLatencies(site), map[topology.NodeID]time.Duration{}
+	for node, latencies := range measured.roundTrips {
 		if len(latencies) >= 2 {
 			roundTrips[node] = getLowerMedian(slices.Sorted(maps.Values(latencies)))
 		}
 	}
 	return []signal{
 		newSignal(control.SymptomRoundTrip, 5*time.Millisecond, 12*time.Millisecond, roundTrips),
-		newSignal(control.SymptomRoundTrip, 6*time.Millisecond, 6*time.Millisecond, processorWaits), // A slow network hides it in the round trips.
-		newSignal(control.SymptomSync, 5*time.Millisecond, 12*time.Millisecond, syncs),
+		newSignal(control.SymptomRoundTrip, 6*time.Millisecond, 6*time.Millisecond, measured.processorWaits), // A slow network hides it in the round trips.
+		newSignal(control.SymptomSync, 5*time.Millisecond, 12*time.Millisecond, measured.syncs),
 	}
 }
 
@@ -237,7 +247,7 @@ func (d slowNodeDetector) evaluateRound(v *view, site topology.Site) []control.S
 		d[node].addRound(node, signals, groups, v.getTraffic(node), ordinaryTraffic, health.GetSymptom(node) != "")
 	}
 	slowNodes := slices.DeleteFunc(slices.Clone(health.SlowNodes), func(slow control.SlowNode) bool {
-		return !slices.Contains(nodes, slow.Node) || d[slow.Node].recovery.hasRecovered()
+		return !slices.Contains(nodes, slow.Node) || d[slow.Node].recovery.hasRecovered(1)
 	})
 	for _, node := range nodes {
 		if history := d[node]; !history.recovery.isMarked && history.outlierScore == detectionRoundCount {

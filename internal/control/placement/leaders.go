@@ -7,6 +7,24 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
+// SelectLeaders is ReplaceLeaders for lateNodes and slowNodes. It avoids lateNodes one at a time, so that a further one changes only the leaders that
+// must change, and a shard without a healthy replica stays with the one that became late last. A slow node leads only among slow replicas.
+func SelectLeaders(shards [][]topology.NodeID, lateNodes, slowNodes []topology.NodeID) [][]topology.NodeID {
+	for index := range lateNodes {
+		shards = ReplaceLeaders(shards, lateNodes[:index+1])
+	}
+	a := leaderAssignment{shards: ReplaceLeaders(shards, slices.Concat(lateNodes, slowNodes)), avoided: slowNodes, ledCounts: map[topology.NodeID]int{}}
+	for shard, replicas := range a.shards {
+		for _, node := range slices.Backward(lateNodes) {
+			if a.isAvoided(replicas[0]) && !a.isAvoided(node) && slices.Contains(replicas, node) {
+				a.setLeader(shard, node)
+				break
+			}
+		}
+	}
+	return a.shards
+}
+
 // ReplaceLeaders returns a copy of shards in which no preferred leader is one of avoided, unless all
 // replicas of its shard are. Each such shard prefers the replica that leads the fewest shards instead.
 // If that replica then leads two more than another node, further leaderships move toward that node.

@@ -46,6 +46,7 @@ Once a node's neighbors led nothing, its only measured peers were its noisy foll
 | The shortest round trip to at least two unmarked peers | No peer can make a node late |
 | The duration of syncs counts too | It involves no peer, and has thousands of samples. Before that drain, the six nodes above 2.25 times its median were the six with over 40% of stolen time |
 | No mark displaces another, and a mark lasts at least a minute | Each change of leader interrupts a drain |
+| No mark under heavy traffic | With real sizes on the slice, nodes with little stolen time were marked in turn, and the others then sent up to 340 MB/s, near their network's limit |
 | Marks are applied in the order of their detection | Computing all leaders anew had also moved unrelated shards |
 
 **A draining standby does not rebalance its leaders** in the first 30 s of their terms. Each change of a sender's leader cost its shard 2 to 4 s, and in one run on 2 x 15 machines two shards

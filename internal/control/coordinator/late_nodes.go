@@ -24,6 +24,9 @@ const (
 	maxRoundSeverity   = 2
 	// A node above maxLateTrafficRatio times the median traffic has a hot shard, which would delay its next leader too.
 	maxLateTrafficRatio = 1.5
+	// A leader sends each body to two followers. Above a median of maxLightTrafficBytes a second, fewer leaders could fill
+	// their networks, so no node becomes late. At minHeavyTrafficBytes every late node leads again.
+	maxLightTrafficBytes, minHeavyTrafficBytes = 80e6, 160e6
 	// maxAvoidedPercent bounds the slow and late nodes together, so the others lead at most two thirds more shards.
 	maxAvoidedPercent = 40
 	// A late node must be normal lateRecoveryFactor times as long as a slow one. Its return gains little, and interrupts its shards' drains.
@@ -48,6 +51,7 @@ func (d lateNodeDetector) evaluateRound(v *view, site topology.Site, slowNodes [
 		return slices.Contains(previous, node) || control.FindSymptom(slowNodes, node) != ""
 	}
 	measured, ordinaryTraffic := v.collectLatencies(site), v.getOrdinaryTraffic(nodes)
+	isTrafficLight := ordinaryTraffic > minBusyTrafficBytes && ordinaryTraffic <= maxLightTrafficBytes
 	severities := measureSeverities(measured.syncs, syncExcessFactor)
 	for node, severity := range measureSeverities(findShortestRoundTrips(measured, isAvoided), roundTripExcessFactor) {
 		severities[node] = max(severities[node], severity)
@@ -63,13 +67,13 @@ func (d lateNodeDetector) evaluateRound(v *view, site topology.Site, slowNodes [
 		history.recovery.addRound(history.severity >= 0.5, slices.Contains(previous, node))
 		if isAvoided(node) {
 			freeCount--
-		} else if history.severity >= 1 && ordinaryTraffic > minBusyTrafficBytes && v.getTraffic(node) <= maxLateTrafficRatio*ordinaryTraffic {
+		} else if history.severity >= 1 && isTrafficLight && v.getTraffic(node) <= maxLateTrafficRatio*ordinaryTraffic {
 			candidates = append(candidates, node)
 		}
 	}
 	slices.SortStableFunc(candidates, func(x, y topology.NodeID) int { return cmp.Compare(severities[y], severities[x]) })
 	kept := slices.DeleteFunc(slices.Clone(previous), func(node topology.NodeID) bool {
-		return !slices.Contains(nodes, node) || d[node].recovery.hasRecovered(lateRecoveryFactor)
+		return ordinaryTraffic >= minHeavyTrafficBytes || !slices.Contains(nodes, node) || d[node].recovery.hasRecovered(lateRecoveryFactor)
 	})
 	return append(kept, candidates[:min(len(candidates), max(freeCount, 0))]...)
 }

@@ -52,6 +52,20 @@ func TestTwoOfFiveNodesAreLateUntilTheyRecover(t *testing.T) {
 	}
 }
 
+func TestLateNodeLeadsAgainUnderHeavyTraffic(t *testing.T) {
+	ring := newLateRing(5)
+	ring.delays[1] = 6 * time.Millisecond
+	for _, step := range []struct {
+		load     float64
+		expected []int
+	}{{1, []int{1}}, {3, []int{1}}, {5, nil}} {
+		ring.loads = slices.Repeat([]float64{step.load}, len(ring.loads))
+		if late := ring.runFor(5 * time.Second); !slices.Equal(late, step.expected) {
+			t.Errorf("nodes %v are late at %v times 40 MB/s, expected %v", late, step.load, step.expected)
+		}
+	}
+}
+
 func TestNodeWithLongSyncsIsLate(t *testing.T) {
 	ring := newLateRing(5)
 	ring.syncs = map[int]time.Duration{0: 2 * time.Millisecond, 1: 4 * time.Millisecond, 2: 2 * time.Millisecond, 3: 9 * time.Millisecond, 4: 2 * time.Millisecond}
@@ -93,6 +107,9 @@ func TestNoNodeIsLateUnlessMovingItsLeadershipsPays(t *testing.T) {
 		"a hot shard": func(ring *lateRing, _ int) { ring.delays[1], ring.loads[1] = 6*time.Millisecond, 2 },
 		"no users": func(ring *lateRing, _ int) {
 			ring.delays[1], ring.loads = 6*time.Millisecond, make([]float64, len(ring.loads))
+		},
+		"large bodies": func(ring *lateRing, _ int) {
+			ring.delays[1], ring.loads = 6*time.Millisecond, slices.Repeat([]float64{3}, len(ring.loads))
 		},
 		"a standby": func(ring *lateRing, _ int) { ring.delays[1], ring.view.configuration.Epoch = 6*time.Millisecond, 2 },
 		"an overloaded cluster": func(ring *lateRing, _ int) {

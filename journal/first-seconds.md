@@ -61,3 +61,21 @@ The question for separate machines is whether forwarding through idle nodes keep
 
 On one machine, with 2 x 4 nodes and a simulated cap of 10 MB/s for each, 959 MB drained in 26.7 s, which is 1.11 times their transfer time. Every node sent 9.5 to 10 MB/s in nearly every second from the third to the last.
 The excess is 1.3 s for the start, and 3% of bytes that users superseded after their transfer. With one cap of 24 MB/s for three nodes, and 200,000 further corrections, it was 1.17 times; the corrections took 4.7 s. Both runs missed latency gates.
+
+**On 2 x 5 separate machines,** one run of `--backlog 40000 --rate 400 --real-sizes --metadata-backlog 625000`, 40 ms apart, with 10 MB/s for each node. One sender lost 39% of its time to its host.
+
+| | Result | Target |
+|---|---|---|
+| Drain of 2,425 MB | 74.4 s, 1.53 times their transfer time | 1.1 times |
+| Deletes and ACL changes | 6.5 s; half of them after 3.3 s | 5 s |
+| Stale window | 1.03 s. The slow sender served after 0.9 s | 1 s |
+| Write p99 without pulls, before and during; pulled p99 | 25, 45 ms; 243 ms | 31 ms; 89 ms |
+| Violations; failed requests | 0; 0 | |
+
+Only 1.5% of the bodies' bytes were sent in vain, so the link was idle. All of this remains open:
+
+| Seconds | Bodies (MB/s of 50) | Lost | Cause |
+|---|---|---|---|
+| 0 to 6 | 2 | 6 s | Only the last pass defers entries, so no body moves during the corrections |
+| 6 to 26 | 25 to 36 | 8 s | The primary's catch-up fills the other direction, which probably shrinks the windows, since they follow whole round trips. Two shards also changed leaders twice |
+| 26 to 74 | about 37 | 12 s | The slow sender leads nothing, and the four others reach only their own caps. Forwarding shows only in the last ten seconds; why is not known |

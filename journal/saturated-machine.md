@@ -31,7 +31,7 @@ One run for each cell, on a quiet machine, without the final check. Cells are th
 
 ## Decision
 
-All four, with B on a quarter and C at 4: [the rules](../docs/scheduler.md#a-saturated-machine). D gains most, because it also limits handshakes, the collector and everything else that no slice covers.
+All four, with B on a quarter and C at 4, in commit ee325783. They were [removed later](#removal). D gains most, because it also limits handshakes, the collector and everything else that no slice covers.
 B alone is within the noise. C shortens the drain and the wait for deletes.
 
 The signal is the number of runnable threads and not their wait, because stolen time lengthens waits on idle cores too. It is the same for all nodes of a machine, and known from a process's start.
@@ -41,3 +41,19 @@ A container with reserved cores on a saturated host therefore yields without nee
 
 - **A pause after each replayed batch of a shard.** A node replays nine shards at once, so it still took 16 cores. Three runs with 2.5M changes had a p99 of 709 to 1,294 ms.
 - A wrong guess: that the load would follow the drain's rate. It stays near 2.4 while both clusters run, so A acts as a fixed rate there.
+
+## Removal
+
+The rules could help only where processes share a machine, and slowed a container with reserved cores. [The order of replays](first-seconds.md) replaced B, and the governor has changed since.
+The default `bench failback` on 32 cores, alternating, with encryption and without the final check. The host became quieter from run to run, which favors the second column.
+
+| | With A, C and D | Without |
+|---|---|---|
+| Drain (s) | 19.1, 19.8, 16.2 | 20.1, 16.0, 13.7 |
+| Write p99 (ms) | 897, 664, 684 | 2,245, 1,491, 514 |
+| Deletes durable (s) | 10.5, 6.6, 7.0 | 5.7, 5.5, 5.2 |
+| The host's delay of the virtual processors (s) | 199, 67, 9 | 146, 18, 2 |
+
+So the removal is a trade-off. Deletes are durable sooner in every pair, and the drain in two. The p99 is over twice as high in the two pairs with a busy host.
+
+Pacing the sender by the Go scheduler's latency was not built. Stolen time raises that latency too, so it would slow the senders that already end a drain last, and a sender on its own host has idle cores anyway.

@@ -78,4 +78,6 @@ Only 1.5% of the bodies' bytes were sent in vain, so the link was idle. All of t
 |---|---|---|---|
 | 0 to 6 | 2 | 6 s | Only the last pass defers entries, so no body moves during the corrections |
 | 6 to 26 | 25 to 36 | 8 s | The primary's catch-up fills the other direction, which probably shrinks the windows, since they follow whole round trips. Two shards also changed leaders twice |
-| 26 to 74 | about 37 | 12 s | The slow sender leads nothing, and the four others reach only their own caps. Forwarding shows only in the last ten seconds; why is not known |
+| 26 to 74 | about 37 | 12 s | Probably the same: the primary's nodes still send 6 to 10 MB/s. The slow sender leads nothing, but forwards: a goroutine profile shows 36 such requests |
+
+Each direction's window aims at a queue of half the base round trip, so two busy directions share one budget. The next design to try measures the delay of each direction by itself. The simulated cap on one machine did not show this.

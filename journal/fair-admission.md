@@ -19,6 +19,26 @@ The light user lost 29% of its requests, and its median write went from 2 to 470
 and varied by 25% between runs. Then 2.5 times that is offered for 15 s with at most 12,000 requests outstanding, and the last 10 s are measured. Photos have 150 KB, on disks capped at 30 MB/s. Listings have 1,000 entries.
 The light user's writes have a median of about 2 ms and a p99 of 3 to 15 ms without that load.
 
+## Results
+
+On a quiet machine, with five cores for the nodes, alternating. Ranges are of three runs, and of six before the change. Photos ran on the busy machine, twice each, once with a ratio of 5.
+Failures are the light user's, of about 2,400 requests. Latencies are of its writes, in ms.
+
+| Load | Build | Goodput | Failures | p50 | p99 |
+|---|---|---|---|---|---|
+| Small writes | Before | 70-85% | 556-651 | 388-468 | 852-960 |
+| | After | 76, 45, 75% | 0, 33, 0 | 195-217 | 638-1,046 |
+| | After, with a ratio of 8 | 56, 64, 76% | 28, 0, 0 | 150-263 | 490-944 |
+| Listings | Before | 92-113% | 0 | 480-872 | 1,099-2,059 |
+| | After | 79, 64, 69% | 0 | 27-178 | 93-539 |
+| | After, with a ratio of 8 | 89, 86, 73% | 0 | 117-339 | 558-1,000 |
+| Photos | Before | 102-103% | 0 | 143-148 | 235-262 |
+| | After | 98-102% | 0 | 101-120 | 208-224 |
+
+So the light user's failures nearly end and its median falls, but listings lose a third of their goodput, and one run of small writes fell to 45%.
+On the busy machine, listings before the change also collapsed twice, to 24% and 0%, against 63% and 57% after it.
+The kind of the remaining failures was not recorded. In earlier runs all were connections that a node closed at its limit of 8,192.
+
 ## What failed
 
 Single runs, in the order of the changes. Each row includes those above.
@@ -40,10 +60,12 @@ Single runs, in the order of the changes. Each row includes those above.
 
 ## What remains
 
-The aim was 85% goodput with the light user's p99 within three times its baseline. The latency is missed by far. Full batches need a queue: at 512 clients, which define the capacity, the light user's
-median is already 26 ms. A window small enough for 10 ms gives up a third of the goodput. Beyond that, nodes with two threads and thousands of connections showed stalls of 100 to 200 ms at any window.
+The aim was 85% goodput with the light user's p99 within three times its baseline. Only photos reach the goodput, and the latency is missed by far. Full batches need a queue: at 512 clients, which define the capacity, the light user's
+median is already 26 ms. Beyond that, nodes with two threads and thousands of connections showed stalls of 100 to 200 ms at any window.
 Garbage collection is the suspect, at 7 to 12% of the CPU time, but no trace has confirmed it. Both aims together need priority inside the shards' queues and the runtime's.
+
+The next step is to bound the connections of one user. The slowest gateway attracts most of the 12,000, and then spends its time on them.
 
 A queue in a node's network interface, before the gateway reads a request, is invisible to the detector.
 
-An admitted small write costs 0.24 to 0.29 µs and no allocation for its buffer's budget and its turn, of over 100 µs in all.
+An admitted small write costs 0.24 to 0.29 µs and no allocation for its buffer's budget and its turn, of about 670 µs of server CPU time for a write on 2 x 3 nodes.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -32,6 +33,7 @@ func newEncryptionCommand() *cobra.Command {
 		}})
 	}
 	addSubcommand("enable", "Create a master key for each site of a deployment that has none", 0, enableEncryption)
+	addSubcommand("create SITE", "Create the missing key file of a site that leaves Vault or has lost its key", 1, createMasterKey)
 	addSubcommand("rotate SITE", "Add a new master key to the key file of site a, b or witness", 1, rotateMasterKey)
 	addSubcommand("retire SITE", "Remove the earlier keys from that file, if no node needs them", 1, retireMasterKeys)
 	addSubcommand("decrypt NODE FILE", "Write the content of a file of a node's data directory to standard output", 2, decryptFile)
@@ -61,6 +63,21 @@ func findMasterKeyFile(file *config.File, siteName string) (topology.Site, maste
 		err = fmt.Errorf("the master key of site %s is in Vault; change it there, and the nodes follow", site)
 	}
 	return site, keyFile, err
+}
+
+func createMasterKey(command *cobra.Command, file *config.File, arguments []string) error {
+	site, keyFile, err := findMasterKeyFile(file, arguments[0])
+	if err != nil {
+		return err
+	}
+	if _, err := keyFile.FS.Stat(keyFile.Path); !errors.Is(err, fs.ErrNotExist) {
+		return cmp.Or(err, fmt.Errorf(`%s exists and is unchanged; "epochstore encryption rotate %s" adds a key to it`, keyFile.Path, site))
+	}
+	if err := keyFile.Create(); err != nil {
+		return err
+	}
+	command.Printf("Wrote a new master key to %s. Back it up. It decrypts no existing disk, so never copy it over a key file that a node of site %s still has.\n", keyFile.Path, site)
+	return nil
 }
 
 func rotateMasterKey(command *cobra.Command, file *config.File, arguments []string) error {

@@ -14,7 +14,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/minio/minio-go/v7"
 
-	"github.com/epochstore/epochstore/internal/storage/masterkey"
 	"github.com/epochstore/epochstore/internal/testutil/disksearch"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -89,10 +88,13 @@ func TestStartWithAWrongKeyChangesNoFile(t *testing.T) {
 	expectRefusal(keyless.Path, "has no [[master_key]]")
 	require.NoError(t, os.Rename(keyFile.Path, keyFile.Path+".original"))
 	expectRefusal(file.Path, "no such file")
-	require.NoError(t, masterkey.File{FS: vfs.Default, Path: keyFile.Path}.Create())
+	f.RunCommand("encryption", "create", "a")
 	expectRefusal(file.Path, "does not have master key")
 
 	require.NoError(t, os.Rename(keyFile.Path+".original", keyFile.Path))
+	if _, err := f.TryCommand("encryption", "create", "a"); err == nil || require.Value(keyFile.GetCurrentID()) != keyID {
+		t.Fatalf("encryption create ended with %v on an existing file, expected a refusal that keeps key %s", err, keyID)
+	}
 	f.requireUnshippedObjectsDrain()
 
 	f.RequireNoError(f.WipeNode(f.nodes[0]))

@@ -61,16 +61,28 @@ func (m *machine) listFiles(directory, suffix string) (paths []string) {
 	return paths
 }
 
-// damagePage inverts a byte of a file on a stopped machine, or makes its page unreadable.
+// damagePage damages a byte of the content of a file on a stopped machine, and in one of four encrypted files also a copy of the header.
+// A uniform offset would mostly fall into the header's padding in a small file, where it has no effect.
 func (i *injector) damagePage(m *machine, path string) {
 	data, err := m.disk.UnsafeGetFileDataBuffer(path)
-	if err != nil || len(data) == 0 {
+	if err != nil {
 		return
 	}
-	if offset := i.random.IntN(len(data)); i.random.IntN(2) == 0 {
-		data[offset] ^= 0xff
-	} else {
-		m.diskFaults.FailReads(path, int64(offset))
+	info, err := m.openDataFiles(m.disk).Stat(path)
+	if err != nil || info.Size() == 0 {
+		return
+	}
+	damageByte := func(offset int) {
+		if i.random.IntN(2) == 0 {
+			data[offset] ^= 0xff
+		} else {
+			m.diskFaults.FailReads(path, int64(offset))
+		}
+	}
+	contentOffset := len(data) - int(info.Size())
+	damageByte(contentOffset + i.random.IntN(int(info.Size())))
+	if contentOffset > 0 && i.random.IntN(4) == 0 {
+		damageByte(i.random.IntN(2) * contentOffset / 2)
 	}
 }
 

@@ -203,7 +203,7 @@ func (r *unitReader) addLastHead(highest object.VersionID) (floor object.Key, er
 	}
 	rows, err := r.source.openVersionRows(r.Key, highest, object.CurrentVersionID)
 	defer func() { err = errors.Join(err, rows.Close()) }()
-	if err != nil || !r.mayLackBeneath(&rows.summary, highest) || !rows.First() || !r.mayLackBeneath(&rows.summary, rows.position) {
+	if err != nil || !r.lacksOnlyUploadsBeneath(&rows.summary, highest) || !rows.First() || !r.lacksOnlyUploadsBeneath(&rows.summary, rows.position) {
 		return floor, err
 	}
 	var head recordRow
@@ -214,11 +214,19 @@ func (r *unitReader) addLastHead(highest object.VersionID) (floor object.Key, er
 	return head.key, nil
 }
 
-// mayLackBeneath reports false if every row of summary beneath position is shipped or due.
-func (r *unitReader) mayLackBeneath(summary *versionSummary, position object.VersionID) bool {
-	return summary.latestOfOthers.After(r.Shipped) || slices.ContainsFunc(summary.listRecent(), func(row summarizedRow) bool {
-		return row.latest.After(r.Shipped) && row.id.Compare(position) < 0 && !r.isDue(r.Key.MakeVersionKey(row.id))
-	})
+// lacksOnlyUploadsBeneath reports whether a row of summary beneath position may be neither shipped nor due, and no such recent
+// row has been edited or removed. The peer would otherwise show the head before an earlier revocation or removal.
+func (r *unitReader) lacksOnlyUploadsBeneath(summary *versionSummary, position object.VersionID) bool {
+	mayLackRow := summary.latestOfOthers.After(r.Shipped)
+	for _, row := range summary.listRecent() {
+		if row.latest.After(r.Shipped) && row.id.Compare(position) < 0 && !r.isDue(r.Key.MakeVersionKey(row.id)) {
+			if row.latest != row.id.Version {
+				return false
+			}
+			mayLackRow = true
+		}
+	}
+	return mayLackRow
 }
 
 func (r *unitReader) isDue(key object.Key) bool {

@@ -1,6 +1,7 @@
 package keysearch
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"testing/synctest"
 
 	"github.com/epochstore/epochstore/internal/release"
+	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -129,6 +131,8 @@ var regressions = map[string]string{
 	"a snapshot counts as the authority of a grantee":                     "enable put-guest | failover put-guest failover set-guest pull guest-set-public+guest put-deferred-public",
 	"a merge beneath a reset discards the grants of a later self-copy":    "put-public | copy-public failover digest-copy-private collect digest-copy-public",
 	"an ACL document publishes the upload that it pulls":                  "put-public suspend | put-private failover copy-private pull document-public",
+	"an upload overtakes the revocation of the version beneath it":        "enable put-public | set-private put-public failover to-primary@1 copy-guest",
+	"an upload overtakes the removal of the version beneath it":           "enable put-public put-public | delete@2 put-public failover to-primary@1 copy-guest",
 }
 
 // TestReplay traces the history of -search.replay, or else every regression.
@@ -153,6 +157,25 @@ func TestReplay(t *testing.T) {
 			}
 		})
 	}
+}
+
+// expectViolation is knownbug.ExpectFailure for a history that violates the expected property.
+func expectViolation(t *testing.T, bugID string, expected property, history string) {
+	synctest.Test(t, func(t *testing.T) {
+		c := parseCandidate(history)
+		var violation error
+		if found := startDeployment(t).runHistory(c.setup, c.steps, false).violation; found != nil {
+			if violation = fmt.Errorf("%q violates %s: %s", c, found.property, found.detail); found.property != expected {
+				t.Fatal(violation)
+			}
+		}
+		knownbug.ExpectFailure(t, bugID, violation)
+	})
+}
+
+func TestGrantOnANullVersionWaitsForTheBodyOfItsReplacement(t *testing.T) {
+	expectViolation(t, "failback9-03", propertyPrivacy,
+		"put-public suspend | collect put-deferred-private to-standby@1 put-deferred-private failover set-public put-deferred-private")
 }
 
 // The oracle describes the design, so this test states the expected tags itself.

@@ -1,11 +1,8 @@
 package keysearch
 
 import (
-	"fmt"
 	"testing"
 	"testing/synctest"
-
-	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 )
 
 // The merge changes only the ACL beneath the derived edit, so the last step restates no replaced grant.
@@ -41,14 +38,6 @@ func TestSelfCopyArrivesWithTheTagsThatAStrictEditGaveItsSource(t *testing.T) {
 
 // The edit applies to a version that lacks its body on cluster A. The bucket is strict only during the edit.
 func TestStrictTagEditStillDeniesWhileItsTargetLacksItsBody(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := parseCandidate("enable put-private | put-deferred-private failover copy-public put-deferred-private to-standby@1 failover strict-tag failover put-deferred-private")
-		var violation error
-		if found := startDeployment(t).runHistory(c.setup, c.steps, false).violation; found != nil {
-			if violation = fmt.Errorf("%q violates %s: %s", c, found.property, found.detail); found.property != propertyDenial {
-				t.Fatal(violation)
-			}
-		}
-		knownbug.ExpectFailure(t, "access8-02", violation)
-	})
+	expectViolation(t, "access8-02", propertyDenial,
+		"enable put-private | put-deferred-private failover copy-public put-deferred-private to-standby@1 failover strict-tag failover put-deferred-private")
 }

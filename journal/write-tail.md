@@ -83,3 +83,28 @@ Another run of the new code, at a load average of 200, had medians of 5.5 and 6.
 | The same, and a score that falls as slowly as it rises | 28, 52 | 69%, 65% |
 
 The present rule already removes a clearly noisy follower: one shard had a p99 of 15 ms, where waiting for all would have given 60. A stricter one costs availability for under a tenth of the p99.
+
+## Results
+
+Two replays of one drain on 2 x 15 machines ran the final detector. They have no alternating comparison, so no decision's own gain in a drain is known.
+
+| Drain | Write p99 before, during | Late nodes |
+|---|---|---|
+| 15.6 s | 99, 168 ms | The six with the most stolen time (21 to 36%). No leader changed during the drain |
+| 12.9 s | 33, 86 ms | Three of the four noisiest, and three with at most 10% on average, which is unexplained. Eight leaders changed |
+
+## What stands in the way
+
+**On these machines' network, the drain's bytes alone exceed the gate.** A 15 s drain needs about 130 MB/s into each receiver. With no server running, plain TCP delivered that in patterns that alternated every 2 s.
+The cells are the p99 of a UDP echo between receivers, in ms, as the median over the receivers. Each has about 4 s of samples.
+
+| Machines | Idle | Whole fragments | Each path paced at 40 MB/s | Evenly spaced writes, about 115 MB/s |
+|---|---|---|---|---|
+| 2 x 15 | 16 | 57 | 31 | 32 |
+| 2 x 5, first run | 5 | 7 | 10 | 13 |
+| 2 x 5, second run | 3 | 22 | 13 | 11 |
+
+Even without bursts, one round trip's p99 doubles, and a write needs two round trips. Pacing halved the tail in two runs and raised it in one. One drain with paced builders was lost in its machines' noise, so pacing was left out.
+
+**A noisy node that must lead** still stalls its users' applies for up to a second, as when a shard's three replicas are all noisy. Its gauges suggest that its flush falls behind the shards that it follows.
+Letting those wait during a drain was not built.

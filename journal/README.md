@@ -155,6 +155,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 
 | ID | Class | State | Test |
 |---|---|---|---|
+| [failback9-03](bug-failback9-03.md) | PROMISE | open | `TestGrantOnANullVersionWaitsForTheBodyOfItsReplacement` (test/keysearch) |
 | [undo8-03](bug-undo8-03.md) | PROMISE | open | `TestSupersededEditOfADeferredEntryIsRetained` (internal/shard) |
 | [access8-02](bug-access8-02.md) | PROMISE | open | `TestStrictTagEditStillDeniesWhileItsTargetLacksItsBody` (test/keysearch) |
 | [C-3](bug-C-3.md) | PROMISE | open | `TestEmptyBucketCanBeDeletedDuringAnOutage` (test/simulation) |
@@ -168,6 +169,9 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [record-16](bug-record-16.md) | PROMISE | open | `TestForwardedReadOutlastsSlowShipping` (test/simulation) |
 | [record6-01-late](bug-record6-01-late.md) | PROMISE | open | `TestBucketChangeIsAcknowledgedWithinItsEpoch` (test/simulation) |
 | [sdk-01-large-upload](bug-sdk-01-large-upload.md) | PROMISE | open | `TestRefusedLargeUploadIsRepeated` (internal/deploy) |
+| [failback9-01](bug-failback9-01.md) | HANG | fixed | `TestCompactHurriesAPeriodicPassThatAwaitsCheckpoints` (test/simulation) |
+| [crypto9-01](bug-crypto9-01.md) | PROMISE | fixed | `TestStartWithAWrongKeyChangesNoFile` (test/storage) |
+| [failback9-02](bug-failback9-02.md) | PROMISE | fixed | `TestReplay` (test/keysearch) |
 | [lock-01](bug-lock-01.md) | LOSS | fixed | `TestWrongClockOfASiteWithMostVotesEndsNoRetention` (test/simulation) |
 | [lock-03](bug-lock-03.md) | PROMISE | fixed | `TestLocksAcrossAFailback` (test/protocol), `TestLockSearch` (test/keysearch) |
 | [operators-03](bug-operators-03.md) | SECURITY | fixed | `TestSessionCreatesABucketOnlyWithSettingsThatItMayChange` (test/operation) |
@@ -175,7 +179,6 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [operators-01](bug-operators-01.md) | LOSS | fixed | `TestDelayedEndOfAnEarlierEvacuationRetiresNoDisk` (internal/control) |
 | [lock-02](bug-lock-02.md) | PROMISE | fixed | `TestRemovalOfAVersionAwaitsNoSilentVoter` (test/simulation) |
 | [operators-02](bug-operators-02.md) | PROMISE | fixed | `TestFailedBucketChangesAreAuditedUpToALimitForEachUser` (test/operation) |
-| [search-null-grant](bug-search-null-grant.md) | PROMISE | not a bug | `TestReplay` (test/keysearch), with the history below |
 | [ci-purged-grants](bug-ci-purged-grants.md) | PROMISE | fixed | `TestPurgesAndUploadsAcrossEpochs` (test/simulation) |
 | [undo8-01](bug-undo8-01.md) | WRONG | fixed | `TestUndoAfterShardRestoreIgnoresContentRemovedBeforeTheFailover` (test/simulation) |
 | [undo8-02](bug-undo8-02.md) | PROMISE | fixed | `TestRestoreKeepsHeldCopyWhosePackIsUnreachable` (test/simulation) |

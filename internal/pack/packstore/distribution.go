@@ -20,6 +20,10 @@ const (
 	backgroundSlack = 500 * time.Millisecond
 	// userSlackPerByte applies beyond the size of an inline body, because a repair reads the whole pack.
 	userSlackPerByte = 100 * time.Nanosecond
+	// A fragment for the other cluster also goes to a spare node once it has taken hedgeSlack longer than
+	// hedgeFactor times the median one. That costs one fragment, and a repair would read the whole pack.
+	hedgeFactor = 2.5
+	hedgeSlack  = 50 * time.Millisecond
 )
 
 // distribution sends some or all fragments of one pack to their nodes.
@@ -44,7 +48,7 @@ type sendResult struct {
 }
 
 // sendFragments sends the fragments at indexes. It sends a failed or late one to a spare node as
-// well, and returns when all are durable, when no attempt is left, or when the strength permits
+// well, cancels the slower attempt, and returns when all are durable, when no attempt is left, or when the strength permits
 // abandoning the late ones. It does not use the cells after it returns.
 func (d *distribution) sendFragments(ctx context.Context, indexes []int) {
 	ctx, cancel := context.WithCancel(ctx)
@@ -54,9 +58,13 @@ func (d *distribution) sendFragments(ctx context.Context, indexes []int) {
 
 	results := make(chan sendResult, len(d.placement.spares))
 	start, pendingCount, writtenCount := time.Now(), 0, 0
-	var lateDuration atomic.Int64   // After which an attempt is late. Zero until the median fragment is durable.
-	var hasFallbackCode atomic.Bool // Whether the pack can be written without the nodes of all pending attempts.
+	var lateDuration atomic.Int64                         // After which an attempt is late. Zero until the median fragment is durable.
+	var hasFallbackCode atomic.Bool                       // Whether the pack can be written without the nodes of all pending attempts.
+	cancels := make([][]context.CancelFunc, len(d.cells)) // Of the attempts, by index.
 	startAttempt := func(index int) {
+		if d.remote != nil {
+			d.store.delays.sortCandidates(d.placement.spares)
+		}
 		if target, found := d.placement.assignSpare(index); found {
 			id := d.layout.GetFragmentID(index)
 			id.Reservation = d.layout.Revision
@@ -66,8 +74,10 @@ func (d *distribution) sendFragments(ctx context.Context, indexes []int) {
 				limit := time.Duration(lateDuration.Load())
 				return hasFallbackCode.Load() && limit > 0 && time.Since(attemptStart) >= limit
 			}
+			attemptContext, cancelAttempt := context.WithCancel(ctx)
+			cancels[index] = append(cancels[index], cancelAttempt)
 			senders.Go(func() {
-				disk, err := d.store.sendFragment(ctx, target, id, d.cells[index], d.damagedOffsets[index], d.newSharedCell(target.node, index), mayAbandon, d.beginFragment)
+				disk, err := d.store.sendFragment(attemptContext, target, id, d.cells[index], d.damagedOffsets[index], d.newSharedCell(target.node, index), mayAbandon, d.beginFragment)
 				results <- sendResult{index, target, disk, err}
 			})
 		}
@@ -76,7 +86,7 @@ func (d *distribution) sendFragments(ctx context.Context, indexes []int) {
 		startAttempt(index)
 	}
 
-	var deadline <-chan time.Time
+	var deadline, hedgeDeadline <-chan time.Time
 	isLate := false
 	for pendingCount > 0 && writtenCount < len(indexes) && ctx.Err() == nil {
 		select {
@@ -91,6 +101,9 @@ func (d *distribution) sendFragments(ctx context.Context, indexes []int) {
 				startAttempt(result.index)
 				continue
 			}
+			for _, cancelAttempt := range cancels[result.index] {
+				cancelAttempt()
+			}
 			if d.recordFragment(result); !isLate {
 				d.store.slowWriters.observeTiming(stragglerKey{node: result.target.node}, start, false)
 			}
@@ -99,6 +112,15 @@ func (d *distribution) sendFragments(ctx context.Context, indexes []int) {
 				medianDuration := time.Since(start)
 				lateDuration.Store(int64(lateFactor*medianDuration + getSlack(ctx, d.layout.Size)))
 				deadline = time.After((lateFactor-1)*medianDuration + getSlack(ctx, d.layout.Size))
+				if d.remote != nil {
+					hedgeDeadline = time.After(time.Duration((hedgeFactor-1)*float64(medianDuration)) + hedgeSlack)
+				}
+			}
+		case <-hedgeDeadline:
+			for _, index := range indexes {
+				if !d.isWritten(index) {
+					startAttempt(index)
+				}
 			}
 		case <-deadline:
 			isLate = true

@@ -16,7 +16,7 @@ import (
 //msgp:replace topology.NodeID with:uint32
 //msgp:replace topology.ShardID with:uint32
 //msgp:replace scheduler.Class with:uint8
-//msgp:vartuple writeRequest repairRequest candidate pieceHeader buildRequest streamProgress readRequest deleteRequest nodeReport diskReport Targets target
+//msgp:vartuple writeRequest repairRequest candidate pieceHeader buildRequest streamProgress writeDelay readRequest deleteRequest nodeReport diskReport Targets target
 
 const (
 	// methodWrite opens a stream. Its reply is a diskReport, sent when the fragment is durable.
@@ -33,6 +33,9 @@ const (
 
 // methodBuildPieces carries a buildRequest and the description of its range. Its reply is empty unless the node has added those pieces to the stream.
 const methodBuildPieces transport.Method = 720
+
+// methodWriteDelay comes from the other cluster, from release.VersionSettledKeys. Its reply is a writeDelay.
+const methodWriteDelay transport.Method = 630
 
 // serviceTimeSize is the size of the little-endian nanoseconds that a read has spent at its disk.
 const serviceTimeSize = 8
@@ -102,6 +105,10 @@ type buildRequest struct {
 type streamProgress struct {
 	BufferedBytes    int           // Received, and not yet taken by the disk.
 	RemainingTimeout time.Duration // Until the disk has taken no piece for streamTimeout.
+}
+
+type writeDelay struct {
+	Delay time.Duration // See incomingTable.getWriteDelay.
 }
 
 type readRequest struct {

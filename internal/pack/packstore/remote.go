@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/pack"
@@ -58,6 +59,11 @@ func (s *Store) newRemoteView(targets Targets) *View {
 
 // WriteRemote is Write at pack.QuorumStrength to the disks of the other cluster, which has reserved id.
 func (s *Store) WriteRemote(ctx context.Context, id pack.ID, data []byte, destination *RemoteDestination) (pack.Layout, error) {
+	var prober sync.WaitGroup
+	defer prober.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	prober.Go(func() { s.probeDelays(ctx, destination.Targets) })
 	return s.writePack(ctx, id, data, writeOptions{reservation: id.Number, strength: pack.QuorumStrength, remote: destination})
 }
 

@@ -51,6 +51,7 @@ type Store struct {
 
 	hedging, bulkHedging hedgePolicy
 	incoming             incomingTable
+	delays               delayTable
 	counters             counters
 
 	// repairMemory and layoutMemory bound the cells that the node rebuilds in scheduler.ClassRepair and in other classes.
@@ -95,6 +96,7 @@ func New(options Options) *Store {
 	options.Transport.Handle(methodAppend, s.handleAppend)
 	options.Transport.Handle(methodAbort, s.handleAbort)
 	options.Transport.Handle(methodProgress, s.handleProgress)
+	options.Transport.Handle(methodWriteDelay, s.handleWriteDelay)
 	options.Transport.Handle(methodRead, s.handleRead)
 	options.Transport.Handle(methodDelete, s.handleDelete)
 	options.Transport.Handle(methodReport, s.handleReport)

@@ -121,11 +121,14 @@ type incomingStream struct {
 	nextOffset int64
 	progressAt time.Time          // When the stream began, or the disk last took a piece.
 	taken      *transport.Request // Holds the piece that the disk is writing.
+	// takenReceivedAt is when that piece arrived. It is zero while the disk waits for the next.
+	takenReceivedAt time.Time
 }
 
 type receivedPiece struct {
-	data    []byte
-	request *transport.Request // Holds data. It is nil for a piece that this node has built.
+	data       []byte
+	request    *transport.Request // Holds data. It is nil for a piece that this node has built.
+	receivedAt time.Time          // Set by addPiece.
 }
 
 func (s *Store) handleWrite(request *transport.Request) {
@@ -173,7 +176,7 @@ func (s *Store) handleAppend(request *transport.Request) {
 	var header pieceHeader
 	piece, err := header.UnmarshalMsg(request.Payload)
 	if err == nil {
-		err = s.incoming.addPiece(header, receivedPiece{piece, request})
+		err = s.incoming.addPiece(header, receivedPiece{data: piece, request: request})
 	}
 	if err != nil {
 		s.incoming.endStream(header.Stream, err)
@@ -200,6 +203,7 @@ func (t *incomingTable) addPiece(header pieceHeader, piece receivedPiece) error 
 	case t.bufferedBytes > maxBufferedBytes && len(stream.pieces) > 0:
 		return errBufferFull
 	}
+	piece.receivedAt = time.Now()
 	stream.pieces = append(stream.pieces, piece)
 	stream.nextOffset += int64(len(piece.data))
 	t.bufferedBytes += len(piece.data)
@@ -230,8 +234,10 @@ func (t *incomingTable) takePiece(stream *incomingStream) (piece []byte, found b
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if len(stream.pieces) == 0 {
+		stream.takenReceivedAt = time.Time{}
 		return nil, false
 	}
+	stream.takenReceivedAt = stream.pieces[0].receivedAt
 	piece, stream.taken, stream.pieces[0] = stream.pieces[0].data, stream.pieces[0].request, receivedPiece{}
 	stream.pieces, stream.progressAt = stream.pieces[1:], time.Now()
 	t.bufferedBytes -= len(piece)

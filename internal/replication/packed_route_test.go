@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -230,6 +231,27 @@ func TestStallingReceiversAreNoScarceLink(t *testing.T) {
 				}
 			}
 			time.Sleep(linkRoundTrip)
+		}
+		h.requireConvergence()
+		if _, receiverCount := h.countPacks(clusterB); receiverCount > 0 {
+			t.Errorf("b has built %d packs, expected none", receiverCount)
+		}
+	})
+}
+
+// Stolen processor time delays almost every answer a little, and few of them not at all.
+func TestReceiversWithRandomStallsAreNoScarceLink(t *testing.T) {
+	runHarness(t, func(h *harness) {
+		const meanStall, step = linkRoundTrip / 2, linkRoundTrip / 4
+		h.startDrain(func() { h.uploadObjects("thumbnail", 6*bodiesPerPack, maxAttachedBodySize) })
+		random := rand.New(rand.NewPCG(0, 0))
+		for start := time.Now(); h.getBacklog(clusterA) > 0 && time.Since(start) < waitTimeout; time.Sleep(step) {
+			for _, receiver := range listReplicas(clusterB) {
+				stall := time.Duration(random.ExpFloat64() * float64(meanStall))
+				for _, sender := range listReplicas(clusterA) {
+					h.network.SetDelay(receiver, sender, linkRoundTrip/2+stall)
+				}
+			}
 		}
 		h.requireConvergence()
 		if _, receiverCount := h.countPacks(clusterB); receiverCount > 0 {

@@ -36,7 +36,7 @@ type Link struct {
 // NewLink returns an idle link.
 func (s *Scheduler) NewLink() *Link {
 	l := &Link{resource: s.NewResource()}
-	l.resource.policy = l
+	l.resource.policy, l.resource.recentMinimum = l, new(RecentMinimum)
 	return l
 }
 

@@ -38,6 +38,7 @@ type Resource struct {
 	// baseSamples holds the round trips of pieces at minWindow.
 	baseSamples     []time.Duration
 	baseConfirmedAt time.Time
+	recentMinimum   *RecentMinimum // Set for a Link.
 }
 
 // Credit is the permission for one operation on a Resource.
@@ -118,6 +119,9 @@ func (c Credit) Release(err error) {
 	defer r.mutex.Unlock()
 	if err == nil {
 		r.updateBaseLocked(roundTrip, c)
+		if r.recentMinimum != nil {
+			roundTrip = r.recentMinimum.AddSample(roundTrip, filteredRoundTripCount*r.baseRoundTrip)
+		}
 		r.resizeWindowLocked(roundTrip, float64(c.operation.byteCount)/float64(r.inFlightBytes))
 		if c.operation.isDivisible && time.Since(r.baseConfirmedAt) > baseLifetime {
 			r.window = minWindow

@@ -33,9 +33,10 @@ const (
 	ampleRate = 40 << 20
 	// minAmpleBytes is the traffic in a period from which an idle link is evidence.
 	minAmpleBytes = 4 << 20
-	// A full link delays every piece of a fragment, and a stalling receiver only some. So a link is not the limit
-	// if minUnqueuedShare of at least minPieceCount pieces return within unqueuedFactor times the shortest round trip.
-	minUnqueuedShare, minPieceCount, unqueuedFactor = 0.25, 32, 1.1
+	// The window keeps a queue of half a round trip on a full link, which delays every piece of a fragment. A stalled node
+	// delays only some, so each piece counts with the shortest round trip of the last filteredRoundTripCount. A link is not
+	// the limit if a period has minPieceCount pieces, and minUnqueuedShare are within unqueuedFactor times the shortest of all.
+	minUnqueuedShare, minPieceCount, unqueuedFactor, filteredRoundTripCount = 0.25, 32, 1.25, 4
 	// minWaitingNodeCount is the number of nodes whose fragments must wait at once. Fewer may be slow themselves.
 	minWaitingNodeCount = 3
 )
@@ -52,6 +53,7 @@ type LinkMeter struct {
 	byteCount              int64
 	roundTrips             []time.Duration // Of the period's pieces of fragments.
 	shortestRoundTrip      time.Duration
+	recentMinimum          scheduler.RecentMinimum
 
 	state        LinkState
 	rate         float64
@@ -122,17 +124,19 @@ func (m *LinkMeter) recordChange(node topology.NodeID, waitingChange int, admitt
 func (m *LinkMeter) observeRoundTrip(roundTrip time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.roundTrips, m.shortestRoundTrip = append(m.roundTrips, roundTrip), min(cmp.Or(m.shortestRoundTrip, roundTrip), roundTrip)
+	m.shortestRoundTrip = min(cmp.Or(m.shortestRoundTrip, roundTrip), roundTrip)
+	m.roundTrips = append(m.roundTrips, m.recentMinimum.AddSample(roundTrip, filteredRoundTripCount*m.shortestRoundTrip))
 }
 
 func (m *LinkMeter) hasUnqueuedPiecesLocked() bool {
 	unqueuedCount := 0
-	for _, roundTrip := range m.roundTrips {
+	later := m.roundTrips[len(m.roundTrips)/2:] // The earlier ones may precede the growth of the window.
+	for _, roundTrip := range later {
 		if float64(roundTrip) <= unqueuedFactor*float64(m.shortestRoundTrip) {
 			unqueuedCount++
 		}
 	}
-	return len(m.roundTrips) >= minPieceCount && float64(unqueuedCount) >= minUnqueuedShare*float64(len(m.roundTrips))
+	return len(m.roundTrips) >= minPieceCount && float64(unqueuedCount) >= minUnqueuedShare*float64(len(later))
 }
 
 // advanceLocked accounts for the time since its last call, and evaluates a period that has ended.

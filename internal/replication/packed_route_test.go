@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -258,4 +259,31 @@ func TestReceiversWithRandomStallsAreNoScarceLink(t *testing.T) {
 			t.Errorf("b has built %d packs, expected none", receiverCount)
 		}
 	})
+}
+
+func TestAnotherReplicaBuildsThePackOfAHelperThatFails(t *testing.T) {
+	for name, prepare := range map[string]func(*harness, *testNode){
+		"failed writes": func(h *harness, helper *testNode) {
+			h.beforeRemoteWrite.Store(new(func(node topology.NodeID, _ []byte) error {
+				if node == helper.id {
+					return errors.New("injected failure")
+				}
+				return nil
+			}))
+		},
+		"a scarce link": func(h *harness, helper *testNode) { h.nodeLinkRates[helper.id].SetLimit(2 << 20) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runHarness(t, func(h *harness) {
+				leader, _ := h.findLeader(clusterA)
+				helperIndex := slices.IndexFunc(h.nodes, func(node *testNode) bool { return node.id.GetSite() == clusterA && node != leader })
+				prepare(h, h.nodes[helperIndex])
+				h.startDrain(func() { h.uploadObjects("thumbnail", 12*bodiesPerPack, maxAttachedBodySize) })
+				h.requireConvergence()
+				if _, receiverCount := h.countPacks(clusterB); receiverCount > 0 {
+					t.Errorf("b has built %d packs, expected none", receiverCount)
+				}
+			})
+		})
+	}
 }

@@ -124,9 +124,9 @@ func (s *Service) buildPack(ctx context.Context, requested *job, isFull bool) (b
 		err = fmt.Errorf("%w on node %s: %w", errHelperFailed, node, err)
 	}
 	switch {
-	case !isFull || ctx.Err() != nil || errors.Is(err, errLinkScarce):
+	case !isFull || ctx.Err() != nil || node == self && errors.Is(err, errLinkScarce):
 		s.loads.endJob(node, 0)
-	case node != self && (err != nil || built.Pack == nil): // A replica that lags far behind finds no body.
+	case node != self && (err != nil || built.Pack == nil): // One that fails at once would otherwise get every job. One that lags finds no body.
 		s.loads.endJob(node, failureCost)
 	default:
 		s.loads.endJob(node, max(time.Since(start), 1))

@@ -22,6 +22,8 @@ const (
 	idleTimeout = 25 * time.Millisecond
 	// retryDelay is how long a collector is unavailable after a pack has failed.
 	retryDelay = 2 * time.Second
+	// maxAttemptCount lets the leader build a pack after both of its helpers have failed.
+	maxAttemptCount = 3
 	// releaseTimeout bounds the attempts to release a pack. The peer does so itself after packwriter.HoldTimeout.
 	releaseTimeout, releaseInterval = time.Minute, 500 * time.Millisecond
 )
@@ -156,21 +158,30 @@ func (c *Collector) openPackLocked(class scheduler.Class) {
 // runPack ships shared when it is due, and releases it once ctx ends. The reservation overlaps with the filling.
 func (c *Collector) runPack(ctx context.Context, shared *sharedPack) {
 	dueAt := time.Now().Add(maxPackAge)
-	reservation, err := c.peer.ReservePack(ctx)
-	if err != nil {
-		dueAt = time.Time{}
-	} else {
-		defer c.releasePack(ctx, reservation.Number)
-	}
-	if c.waitUntilSealed(shared, dueAt); err == nil {
-		shared.job.Reservation = reservation
-		shared.extents, err = c.shipPack(ctx, shared)
-	}
-	if err != nil && ctx.Err() == nil {
-		c.recordFailure(err)
+	var numbers []uint64
+	for range maxAttemptCount { // Each attempt encrypts with other keys, so it needs a number of its own.
+		reservation, err := c.peer.ReservePack(ctx)
+		if err != nil {
+			dueAt = time.Time{}
+		} else {
+			numbers = append(numbers, reservation.Number)
+		}
+		if c.waitUntilSealed(shared, dueAt); err == nil {
+			shared.job.Reservation = reservation
+			shared.extents, err = c.shipPack(ctx, shared)
+		}
+		if err == nil || ctx.Err() != nil {
+			break
+		}
+		if c.recordFailure(err); !errors.Is(err, errHelperFailed) || c.service.meter.GetState() == LinkScarce {
+			break
+		}
 	}
 	shared.job.Bodies = nil
 	close(shared.finished)
+	for _, number := range numbers {
+		c.releasePack(ctx, number)
+	}
 }
 
 func (c *Collector) waitUntilSealed(shared *sharedPack, dueAt time.Time) {

@@ -59,6 +59,8 @@ type LinkMeter struct {
 	rate         float64
 	previousRate float64
 	measuredAt   time.Time
+	// fastAt is the end of the last period at ampleRate. A slow one within stateLifetime is more likely a stall than a narrower link.
+	fastAt time.Time
 }
 
 // SetEpoch discards the measurements of another epoch, whose end may have been a cut of the link.
@@ -66,7 +68,7 @@ func (m *LinkMeter) SetEpoch(epoch object.Epoch) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.epoch != epoch {
-		m.epoch, m.state, m.byteCount = epoch, LinkUnmeasured, 0
+		m.epoch, m.state, m.byteCount, m.fastAt = epoch, LinkUnmeasured, 0, time.Time{}
 	}
 }
 
@@ -158,9 +160,11 @@ func (m *LinkMeter) advanceLocked() {
 	m.previousRate, m.rate = m.rate, float64(m.byteCount)/elapsed.Seconds()
 	isBusy := m.busyTime.Seconds() >= minBusyShare*elapsed.Seconds()
 	switch {
-	case m.hasUnqueuedPiecesLocked():
+	case m.rate >= ampleRate:
+		m.state, m.measuredAt, m.fastAt = LinkAmple, now, now
+	case m.hasUnqueuedPiecesLocked(), isBusy && now.Sub(m.fastAt) < stateLifetime:
 		m.state, m.measuredAt = LinkAmple, now
-	case isBusy && m.rate < ampleRate:
+	case isBusy:
 		m.state, m.measuredAt = LinkScarce, now
 	case m.byteCount >= minAmpleBytes && elapsed < stateLifetime:
 		m.state, m.measuredAt = LinkAmple, now

@@ -15,6 +15,7 @@ time, so its names and figures may be out of date. The [manual](../README.md#doc
 | [shard-restore](shard-restore.md) | Restoring a shard that has lost its quorum |
 | [dirty-list](dirty-list.md) | Clearing unshipped changes by cursor |
 | [sender-built-packs](sender-built-packs.md) | The route of a backlog's bodies |
+| [noisy-receivers](noisy-receivers.md) | A drain between machines with stolen processor time |
 | [pull-on-demand](pull-on-demand.md) | Fetching an object ahead of the drain |
 | [edits-during-an-outage](edits-during-an-outage.md) | Edits that rest on stale reads |
 | [dates](dates.md) | Why a date of other bytes never gives 304 or 206 |

@@ -14,6 +14,7 @@ import (
 	"github.com/epochstore/epochstore/internal/bucket/notification"
 	"github.com/epochstore/epochstore/internal/config"
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/network/pki"
 	"github.com/epochstore/epochstore/internal/operator"
 )
 
@@ -58,9 +59,11 @@ If the target exists, this replaces its address and token. The undelivered event
 			if err != nil {
 				return err
 			}
-			if err := loadTargetToken(&change, configuration, file, *tokenPath); err != nil {
+			words, encryptionKey, err := loadSecretFile(configuration, file, *tokenPath, 1, "one token")
+			if err != nil {
 				return fmt.Errorf("--token-file: %w", err)
 			}
+			target.SetToken(change.Name, words[0], encryptionKey)
 		}
 		if _, err := client.Submit(command.Context(), change); err != nil {
 			return err
@@ -70,27 +73,25 @@ If the target exists, this replaces its address and token. The undelivered event
 	})
 }
 
-func loadTargetToken(change *control.SetNotificationTarget, configuration *control.Configuration, file *config.File, path string) error {
+// loadSecretFile returns the wordCount words of the file at path, and the key that encrypts new secrets.
+func loadSecretFile(configuration *control.Configuration, file *config.File, path string, wordCount int, description string) ([]string, *pki.EncryptionKey, error) {
 	content, err := os.ReadFile(path)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	words := strings.Fields(string(content))
-	if len(words) != 1 {
-		return fmt.Errorf("%s has %d words, expected one token", path, len(words))
+	if len(words) != wordCount {
+		return nil, nil, fmt.Errorf("%s has %d words, expected %s", path, len(words), description)
 	}
 	secretsKey, err := file.LoadSecretsKey()
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	encryptionKey, err := configuration.SelectEncryptionKey(secretsKey)
-	if err != nil {
-		return err
-	} else if encryptionKey == nil {
-		return errors.New(`the deployment has no secrets key; run "epochstore encrypt-secrets" first`)
+	if err == nil && encryptionKey == nil {
+		err = errors.New(`the deployment has no secrets key; run "epochstore encrypt-secrets" first`)
 	}
-	change.Target.SetToken(change.Name, words[0], encryptionKey)
-	return nil
+	return words, encryptionKey, err
 }
 
 func newTargetRemoveCommand() *cobra.Command {

@@ -31,7 +31,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newStatusCommand(), newAuditCommand(), newUsageCommand(), newInspectCommand(), newVerifyCommand(), newDrainReportCommand(), newDrainCommand(), newRestoreCommand())
 
 	// Change feeds.
-	root.AddCommand(newChangesCommand(), newInventoryCommand(), newNotificationTargetCommand())
+	root.AddCommand(newChangesCommand(), newInventoryCommand(), newNotificationTargetCommand(), newImportCommand())
 
 	// Measurement and testing.
 	root.AddCommand(newBenchCommand(), newChaosCommand())

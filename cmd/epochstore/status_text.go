@@ -17,7 +17,7 @@ import (
 const listedEpochCount = 5
 
 func formatStatus(status *admin.Status) string {
-	return strings.Join([]string{formatOverview(status), formatClusters(status), formatBacklogs(status), formatEpochs(status) + formatNotifications(status), formatDiagnosis(status.Diagnosis)}, "\n")
+	return strings.Join([]string{formatOverview(status), formatClusters(status), formatBacklogs(status), formatEpochs(status) + formatNotifications(status) + formatOpenImports(status), formatDiagnosis(status.Diagnosis)}, "\n")
 }
 
 // formatNotifications returns a table after an empty line, or nothing.
@@ -31,6 +31,14 @@ func formatNotifications(status *admin.Status) string {
 		fmt.Fprintf(&text, "%s\t%s\t%d\t%s\t%d\n", delivery.Bucket, delivery.Target, delivery.LagEvents, admin.FormatSeconds(delivery.LagSeconds), delivery.FailureCount)
 	}
 	return text.String()
+}
+
+// formatOpenImports returns a table after an empty line, or nothing.
+func formatOpenImports(status *admin.Status) string {
+	if len(status.Imports) == 0 {
+		return ""
+	}
+	return "\n" + formatImports(status.Imports)
 }
 
 func formatOverview(status *admin.Status) string {

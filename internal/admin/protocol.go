@@ -12,6 +12,7 @@ import (
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/feed/notify"
+	"github.com/epochstore/epochstore/internal/importer"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/operator"
@@ -67,6 +68,7 @@ type deployment struct {
 	AwaitedNodes    map[topology.Site][]topology.NodeID `json:",omitempty"`
 
 	IsWitnessWeighted bool                 `json:",omitempty"`
+	Imports           []importer.Status    `json:",omitempty"`
 	OperatorExpiries  map[string]time.Time `json:",omitempty"`
 }
 
@@ -104,6 +106,7 @@ func describeDeployment(configuration *control.Configuration) *deployment {
 		AwaitedNodes:    awaitedNodes,
 
 		IsWitnessWeighted: configuration.IsWitnessWeighted,
+		Imports:           importer.ListStatuses(configuration),
 		OperatorExpiries:  configuration.GetOperatorExpiries(),
 	}
 }

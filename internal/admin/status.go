@@ -10,6 +10,7 @@ import (
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/control/placement"
 	"github.com/epochstore/epochstore/internal/feed/notify"
+	"github.com/epochstore/epochstore/internal/importer"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -55,7 +56,8 @@ type Status struct {
 	Clusters       map[topology.Site]*ClusterStatus `json:"clusters"`
 	Nodes          []NodeStatus                     `json:"nodes"`
 	// Notifications has an element for each bucket and target, summed over the primary's reachable shards.
-	Notifications []notify.Status `json:"notifications,omitempty"`
+	Notifications []notify.Status   `json:"notifications,omitempty"`
+	Imports       []importer.Status `json:"imports,omitempty"`
 
 	histories []historyGroup
 }
@@ -206,6 +208,7 @@ func buildStatus(recent []*snapshot) *Status {
 		}
 	}
 	status.addNotifications(taken)
+	status.Imports = current.Imports
 	status.Diagnosis = diagnoseStatus(status)
 	return status
 }

@@ -112,6 +112,9 @@ func (b BeginBucketDeletion) apply(c *Configuration, _ time.Time) error {
 	if c.Pending != nil || c.IsBucketUndrained(b.Bucket) {
 		return ErrUndrained
 	}
+	if err := c.checkNotImporting(b.Bucket); err != nil {
+		return err
+	}
 	return c.updateBucket(b.Bucket, func(bucket *Bucket) {
 		if !bucket.Deleting {
 			bucket.Deleting, bucket.DeletionRevision = true, c.CatalogRevision+1

@@ -44,6 +44,11 @@ var commandTypes = map[string]reflect.Type{
 	"set_bucket_consistency":  reflect.TypeFor[SetBucketConsistency](),
 	"set_object_lock":         reflect.TypeFor[SetBucketObjectLock](),
 
+	"open_import":              reflect.TypeFor[OpenImport](),
+	"record_import_progress":   reflect.TypeFor[RecordImportProgress](),
+	"repeat_import_comparison": reflect.TypeFor[RepeatImportComparison](),
+	"close_import":             reflect.TypeFor[CloseImport](),
+
 	"create_user":       reflect.TypeFor[CreateUser](),
 	"change_user":       reflect.TypeFor[ChangeUser](),
 	"delete_user":       reflect.TypeFor[DeleteUser](),
@@ -166,11 +171,15 @@ func (c *Configuration) Apply(command Command, now time.Time) (_ *Configuration,
 	if err := command.apply(next, now); err != nil {
 		return nil, err
 	}
-	// A slow drain changes its summary often, which must not invalidate the plans of other commands.
-	isSummary := reflect.Indirect(reflect.ValueOf(command)).Type() == reflect.TypeFor[RecordBacklogSummary]()
+	// A slow drain changes its summary often, and an import its progress, which must not invalidate the plans of other commands.
+	commandType := reflect.Indirect(reflect.ValueOf(command)).Type()
+	isSummary := commandType == reflect.TypeFor[RecordBacklogSummary]() || commandType == reflect.TypeFor[RecordImportProgress]()
 	if !isSummary && (next.CatalogRevision == c.CatalogRevision || next.Epoch != c.Epoch) {
 		next.recordTopologyChanges(c)
 		next.TopologyRevision = next.Revision + 1
+	}
+	if len(next.Imports) > 0 && next.countWriteOffs() != c.countWriteOffs() {
+		next.restartImportComparisons()
 	}
 	if c.ClusterVersion >= release.VersionSettledKeys {
 		next.ChangedAt = now.UTC()

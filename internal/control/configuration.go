@@ -124,6 +124,10 @@ type Configuration struct {
 
 	NotificationTargets map[string]*NotificationTarget `json:"notification_targets,omitempty"` // By name.
 
+	Imports map[object.BucketID]*Import `json:"imports,omitempty"` // The open ones.
+	// ImportRevision is the CatalogRevision at which an import was last opened or closed.
+	ImportRevision uint64 `json:"import_revision,omitempty"`
+
 	Settings Settings `json:"settings"`
 }
 

@@ -58,6 +58,7 @@ func (m MergeConfiguration) apply(c *Configuration, now time.Time) error {
 	}
 	c.mergeWitness(replaced)
 	c.mergeNotificationTargets(replaced)
+	c.mergeImports(replaced)
 	if c.takeRegister(replaced, encryptionKeyRegister) {
 		c.EncryptionKeyID = replaced.EncryptionKeyID
 	}

@@ -31,7 +31,7 @@ var mergeClasses = map[reflect.Type]fieldClasses{
 	reflect.TypeFor[MachineState](): {combined: []string{"Configuration", "Watermarks"}, reset: []string{"seedAttemptID", "backlogs"}},
 	reflect.TypeFor[Configuration](): {
 		merged:   []string{"ClusterVersion", "HasServed", "IsEncrypted", "Nodes", "Leaving", "Retired", "Disks", "ChangeRevisions", "Settings", "NotificationTargets"},
-		combined: []string{"Catalog", "Clusters", "Epochs", "ForcedConflicts", "RevivedBuckets", "MergedRevisions", "MergedCatalogRevisions", "RevocationRevision", "EncryptionKeyID", "CertificateRevocations", "AuditCounts", "OperatorCertificates"},
+		combined: []string{"Catalog", "Clusters", "Epochs", "ForcedConflicts", "RevivedBuckets", "MergedRevisions", "MergedCatalogRevisions", "RevocationRevision", "EncryptionKeyID", "CertificateRevocations", "AuditCounts", "OperatorCertificates", "Imports", "ImportRevision"},
 		kept: []string{"FormatVersion", "Revision", "TermStarts", "TopologyRevision", "CatalogRevision", "Epoch", "Pending", "Forwarding", "SkipsEpochs",
 			"DrainedThrough", "BacklogSummaries", "ShardCount", "Forks", "RecoveredBuckets", "RecentDeletions", "SecretsKeyID", "HistoryID", "HistoryStartedAt", "ChangedAt"},
 		reset: []string{"Voters", "IsWitnessWeighted", "InitialVoters", "DepartingVoters", "SeedWatermarks", "SeedBacklogs", "AwaitedNodes", "TransferredNodes", "SupersededWitnesses"},

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -80,7 +81,7 @@ func (SetBucketObjectLock) GetClusterVersion() release.ClusterVersion {
 func (s SetBucketObjectLock) apply(c *Configuration, _ time.Time) error {
 	bucket, err := c.FindBucket(s.Bucket)
 	if err == nil && !bucket.AcceptsLocks() {
-		err = c.CheckObjectLockPreconditions(bucket)
+		err = cmp.Or(c.checkNotImporting(s.Bucket), c.CheckObjectLockPreconditions(bucket))
 	}
 	switch {
 	case err != nil:

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/network/pki"
+	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/release"
 )
 
@@ -26,8 +27,9 @@ func (c *Configuration) ListRequiredKeys() []pki.KeyID {
 	return ids
 }
 
-// storedSecret is the ciphertext of either an access key or the token of a notification target.
+// storedSecret is the ciphertext of an access key, of the token of a notification target, or of the key of an import's source.
 type storedSecret struct {
+	importBucket            object.BucketID
 	accessKeyID, targetName string
 	keyID                   pki.KeyID
 	ciphertext              []byte
@@ -37,6 +39,11 @@ func (c *Configuration) listOutdatedSecrets() (secrets []storedSecret) {
 	for name, target := range c.NotificationTargets {
 		if len(target.EncryptedToken) > 0 && target.EncryptionKeyID != c.EncryptionKeyID {
 			secrets = append(secrets, storedSecret{targetName: name, keyID: target.EncryptionKeyID, ciphertext: target.EncryptedToken})
+		}
+	}
+	for id, open := range c.Imports {
+		if source := &open.Source; source.EncryptionKeyID != c.EncryptionKeyID {
+			secrets = append(secrets, storedSecret{importBucket: id, keyID: source.EncryptionKeyID, ciphertext: source.EncryptedSecret})
 		}
 	}
 	c.rows[kindAccessKey].Scan(func(_ string, row *catalogRow) bool {
@@ -56,7 +63,9 @@ func (c *Configuration) PlanReencryption(secretsKey *pki.SecretsKey) (replacemen
 	}
 	for _, stored := range c.listOutdatedSecrets() {
 		name := stored.accessKeyID
-		if name == "" {
+		if stored.importBucket != 0 {
+			name = c.Imports[stored.importBucket].Source.getSecretName()
+		} else if name == "" {
 			name = targetRegisterPrefix + stored.targetName
 		}
 		secret, err := secretsKey.Decrypt(stored.keyID, name, stored.ciphertext)
@@ -64,7 +73,7 @@ func (c *Configuration) PlanReencryption(secretsKey *pki.SecretsKey) (replacemen
 			return nil, err
 		}
 		replacements = append(replacements, CiphertextReplacement{
-			AccessKeyID: stored.accessKeyID, TargetName: stored.targetName, Previous: stored.ciphertext, Next: current.Encrypt(name, secret),
+			AccessKeyID: stored.accessKeyID, TargetName: stored.targetName, ImportBucket: stored.importBucket, Previous: stored.ciphertext, Next: current.Encrypt(name, secret),
 		})
 	}
 	return replacements, nil
@@ -103,10 +112,11 @@ func (a ActivateSecretsKey) apply(c *Configuration, _ time.Time) error {
 	return nil
 }
 
-// CiphertextReplacement has either an AccessKeyID or a TargetName.
+// CiphertextReplacement has an AccessKeyID, a TargetName or an ImportBucket.
 type CiphertextReplacement struct {
-	AccessKeyID    string `json:",omitempty"`
-	TargetName     string `json:",omitempty"`
+	AccessKeyID    string          `json:",omitempty"`
+	TargetName     string          `json:",omitempty"`
+	ImportBucket   object.BucketID `json:",omitempty"`
 	Previous, Next []byte
 }
 
@@ -125,11 +135,14 @@ func (r ReencryptSecrets) apply(c *Configuration, _ time.Time) error {
 	}
 	var rows []catalogRow
 	for _, replacement := range r.Replacements {
+		open := c.Imports[replacement.ImportBucket]
 		switch key, target := c.GetAccessKey(replacement.AccessKeyID), c.NotificationTargets[replacement.TargetName]; {
 		case len(replacement.Previous) == 0 || len(replacement.Next) == 0:
 			return newInvalidError("a ciphertext of %q is empty", replacement.AccessKeyID+replacement.TargetName)
 		case key != nil && bytes.Equal(key.Ciphertext, replacement.Previous):
 			rows = append(rows, c.newEncryptedKeyRow(*key, replacement.Next))
+		case open != nil && bytes.Equal(open.Source.EncryptedSecret, replacement.Previous):
+			open.Source.EncryptionKeyID, open.Source.EncryptedSecret = r.EncryptionKeyID, replacement.Next
 		case target != nil && bytes.Equal(target.EncryptedToken, replacement.Previous):
 			// The register keeps its revision, so that a merge still takes a change of the target that a replaced group has made.
 			changed := *target

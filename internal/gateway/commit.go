@@ -52,6 +52,9 @@ func (g *Gateway) findWritableCluster(ctx context.Context) (topology.Site, error
 // commitWrite applies write at most once, and checks the lease before and after.
 // body holds the bytes of a put or a part, and is otherwise nil.
 func (g *Gateway) commitWrite(ctx context.Context, bucket Bucket, write *pendingWrite, body *storedBody) (result WriteResult, err error) {
+	if err := g.awaitImportForWrite(ctx, bucket, write); err != nil {
+		return WriteResult{}, err
+	}
 	if body != nil && body.size > object.MaxSmallBodySize {
 		defer g.control.AdmitUpload(ctx)()
 	}
@@ -77,7 +80,7 @@ func (g *Gateway) sendLargeBody(ctx context.Context, bucket Bucket, id topology.
 	defer cancel()
 	target := &g.packTargets[id]
 	err = retryWhileOverloaded(retries, func() (err error) {
-		if body.packed == nil && bucket.Versioning != control.VersioningEnabled && g.shouldBypassLog(target) {
+		if body.packed == nil && write.Operation != shard.OperationImport && bucket.Versioning != control.VersioningEnabled && g.shouldBypassLog(target) {
 			body.packed, _ = g.packInlineBody(retries, target, shard.MakeObjectBodyKey(write.Key), body.inline) // After a failure, the log remains.
 		}
 		if result, err = g.sendUntilFinal(ctx, bucket, id, write, body); errors.Is(err, shardrpc.ErrOverloaded) {
@@ -171,6 +174,11 @@ func (g *Gateway) sendWrite(ctx context.Context, bucket Bucket, id topology.Shar
 	}
 	lease := Lease{Epoch: epoch, Undrained: configuration.HasUndrainedEpoch()}
 	write.IsKeyUnsettled = bucket.isKeyUnsettled(configuration, write.Key.GetObjectKey().Name, epoch)
+	if write.Operation == shard.OperationImport {
+		if err := write.checkImport(configuration); err != nil {
+			return WriteResult{}, err
+		}
+	}
 	if err := write.setEditRules(lease); err != nil {
 		return WriteResult{}, err
 	}

@@ -79,6 +79,7 @@ type Gateway struct {
 	admission   *admission
 	purges      *semaphore.Weighted
 	changeWaits *semaphore.Weighted
+	importKey   KeyImporter
 
 	deletionFences  singleflight.Group
 	fencedRevisions [topology.Witness + 1]atomic.Uint64 // By cluster: a catalog revision that all its shards have logged.

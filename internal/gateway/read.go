@@ -217,7 +217,13 @@ func (o *Object) readPackedBody(ctx context.Context, packed *pack.Address) (err 
 
 // locateObject is readObject that returns the address of a packed body in place of its bytes.
 func (g *Gateway) locateObject(ctx context.Context, bucket Bucket, name string, id object.VersionID, maxBodySize int64) (Object, *pack.Address, error) {
-	reply, err := g.readRecord(ctx, bucket, bucket.makeVersionKey(name, id), maxBodySize)
+	key := bucket.makeVersionKey(name, id)
+	reply, err := g.readRecord(ctx, bucket, key, maxBodySize)
+	if err == nil && reply.Record == nil && g.isImporting(bucket) {
+		if err = g.awaitImport(ctx, bucket, name); err == nil {
+			reply, err = g.readRecord(ctx, bucket, key, maxBodySize)
+		}
+	}
 	if err != nil {
 		return Object{}, nil, err
 	}

@@ -60,6 +60,8 @@ func (write *pendingWrite) isStateIndependent() bool {
 	switch write.Operation { //nolint:exhaustive // A new operation needs evidence until it is listed here.
 	case shard.OperationPut, shard.OperationCreateUpload, shard.OperationPutPart, shard.OperationDeletePrefix:
 		return true
+	case shard.OperationImport: // It needs a settled key in every bucket.
+		return true
 	case shard.OperationAbortUpload: // It does not depend on the object. AbortUpload requires evidence for the upload.
 		return true
 	case shard.OperationDelete:

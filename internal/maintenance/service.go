@@ -52,6 +52,9 @@ func (s *Service) Close() { s.runner.Close() }
 // NotifyLeadershipChange makes the tasks follow the node's leaderships. It does not block.
 func (s *Service) NotifyLeadershipChange() { s.runner.NotifyLeadershipChange() }
 
+// IsLeading reports whether the node leads shard id.
+func (s *Service) IsLeading(id topology.ShardID) bool { return s.runner.GetWorker(id) != nil }
+
 // worker maintains one shard during one term of leadership.
 type worker struct {
 	*Service

@@ -5,6 +5,7 @@ func (w *worker) listTasks() []Task {
 	return []Task{
 		{"drop unreferenced blobs", blobInterval, (&blobCollector{worker: w}).dropIdleBlobs},
 		{"collect tombstones", tombstoneInterval, w.collectTombstones},
+		{"requeue the tombstones of closed imports", tombstoneInterval, w.requeueTombstones},
 		{"sweep deleted prefixes", sweepInterval, w.sweepPrefixes},
 		{"expire superseded changes", retentionInterval, w.expireRetained},
 		{"expire held copies", retentionInterval, w.expireHeld},

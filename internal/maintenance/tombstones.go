@@ -4,7 +4,9 @@ import (
 	"context"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/shard"
 )
@@ -25,7 +27,12 @@ func (w *worker) collectTombstones(ctx context.Context) error {
 	if err != nil || stable.Epoch < w.Shard.GetEpoch() { // A drain is the better use of the CPU.
 		return err
 	}
-	if err := w.storeStableVersion(ctx, stable); err != nil {
+	// Every tombstone through stable has been applied. If the catalog is older than one of them, it may lack the import that needs it.
+	configuration := w.options.GetConfiguration()
+	if configuration.ClusterVersion >= release.VersionSettledKeys && configuration.CatalogRevision < w.Shard.GetRevision() {
+		return nil
+	}
+	if err := w.storeStableVersion(ctx, stable, configuration); err != nil {
 		return err
 	}
 	if w.defersTombstones() {
@@ -34,6 +41,10 @@ func (w *worker) collectTombstones(ctx context.Context) error {
 	for {
 		command := &shard.CollectTombstones{
 			Stable: stable, Time: w.options.Now().UnixMilli(), Limit: tombstonesPerCommand, ClusterVersion: w.options.GetConfiguration().ClusterVersion,
+		}
+		command.ImportingBuckets, command.ImportRevision = configuration.ListImportingBuckets(), configuration.ImportRevision
+		if w.options.GetConfiguration().ImportRevision != configuration.ImportRevision {
+			return nil
 		}
 		if found, err := w.Shard.HasCollectableTombstones(command); err != nil || !found {
 			return err
@@ -59,18 +70,30 @@ func (w *worker) defersTombstones() bool {
 
 // storeStableVersion commits stable once per leadership, if either cluster has rebuilt or restored the shard.
 // A copy lacks the tombstones that its source had collected, and the stored stable version stands for them.
-func (w *worker) storeStableVersion(ctx context.Context, stable object.Version) error {
+func (w *worker) storeStableVersion(ctx context.Context, stable object.Version, configuration *control.Configuration) error {
 	if w.hasStoredStable.Load() || stable.Epoch == 0 {
 		return nil
 	}
-	for _, cluster := range w.options.GetConfiguration().Clusters {
+	for _, cluster := range configuration.Clusters {
 		if cluster.GetShardIncarnation(w.ID) > 1 {
-			err := w.Commit(ctx, shard.NewStableVersionUpdate(stable, w.options.Now().UnixMilli(), w.options.GetConfiguration().ClusterVersion))
+			command := shard.NewStableVersionUpdate(stable, w.options.Now().UnixMilli(), configuration.ClusterVersion)
+			command.ImportingBuckets, command.ImportRevision = configuration.ListImportingBuckets(), configuration.ImportRevision
+			err := w.Commit(ctx, command)
 			w.hasStoredStable.Store(err == nil)
 			return err
 		}
 	}
 	return nil
+}
+
+// requeueTombstones returns the tombstones that closed imports have kept to the collection.
+func (w *worker) requeueTombstones(ctx context.Context) error {
+	if w.options.GetConfiguration().ImportRevision == 0 {
+		return nil
+	}
+	return commitPlannedCommands(scheduler.WithClass(ctx, scheduler.ClassMaintenance), w, func() (*shard.RequeueTombstones, error) {
+		return w.Shard.PlanRequeue(w.options.GetConfiguration().ListImportingBuckets())
+	})
 }
 
 // sweepPrefixes merges the prefix tombstones into the records under them, in one pass in key order.

@@ -8,6 +8,7 @@ import (
 	"github.com/epochstore/epochstore/internal/feed/feedrpc"
 	"github.com/epochstore/epochstore/internal/feed/notify"
 	"github.com/epochstore/epochstore/internal/gateway"
+	"github.com/epochstore/epochstore/internal/importer"
 	"github.com/epochstore/epochstore/internal/maintenance"
 	"github.com/epochstore/epochstore/internal/pack/packing"
 	"github.com/epochstore/epochstore/internal/recovery/healing"
@@ -73,6 +74,16 @@ func (n *Node) startDataPath() error {
 		Now:       n.options.Now,
 		Stages:    n.host.GetStages(),
 	})
+	n.stopLater(importer.Start(importer.Options{
+		Transport:     n.transport,
+		Control:       n.control,
+		Gateway:       n.gateway,
+		Scheduler:     n.scheduler,
+		SecretsKey:    n.options.SecretsKey,
+		IsCoordinator: func() bool { return n.maintenance.Load().IsLeading(0) },
+		Now:           n.options.Now,
+		Logger:        n.options.Logger,
+	}).Close)
 	return nil
 }
 

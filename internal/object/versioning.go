@@ -27,6 +27,7 @@ const (
 	// ContentIsImplicitMarker is set in the plain delete of a cluster that may have missed that
 	// versioning was enabled. That is a delete marker if a version lies beneath it, and otherwise a tombstone.
 	ContentIsImplicitMarker
+	ContentIsImported // An import has copied it from another store. It needs cluster version 4.
 )
 
 // VersionInfo identifies one version of an object. Its zero value is a null version.

@@ -1316,8 +1316,8 @@ func (z *CoalescedEntry) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CollectTombstones) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Stable.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Stable")
@@ -1326,6 +1326,11 @@ func (z *CollectTombstones) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.Time)
 	o = msgp.AppendUint64(o, z.Limit)
 	o = msgp.AppendUint32(o, uint32(z.ClusterVersion))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ImportingBuckets)))
+	for za0001 := range z.ImportingBuckets {
+		o = msgp.AppendUint64(o, uint64(z.ImportingBuckets[za0001]))
+	}
+	o = msgp.AppendUint64(o, z.ImportRevision)
 	return
 }
 
@@ -1374,6 +1379,43 @@ func (z *CollectTombstones) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ImportingBuckets")
+			return
+		}
+		if zb0003 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.ImportingBuckets) >= int(zb0003) {
+			z.ImportingBuckets = (z.ImportingBuckets)[:zb0003]
+		} else {
+			z.ImportingBuckets = make([]object.BucketID, zb0003)
+		}
+		for za0001 := range z.ImportingBuckets {
+			{
+				var zb0004 uint64
+				zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ImportingBuckets", za0001)
+					return
+				}
+				z.ImportingBuckets[za0001] = object.BucketID(zb0004)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ImportRevision, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ImportRevision")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1388,7 +1430,7 @@ func (z *CollectTombstones) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CollectTombstones) Msgsize() (s int) {
-	s = 1 + z.Stable.Msgsize() + msgp.Int64Size + msgp.Uint64Size + msgp.Uint32Size
+	s = 1 + z.Stable.Msgsize() + msgp.Int64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.ImportingBuckets) * (msgp.Uint64Size)) + msgp.Uint64Size
 	return
 }
 
@@ -4573,6 +4615,179 @@ func (z *Hold) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *ImportState) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendBool(o, z.HasRecord)
+	o = msgp.AppendBool(o, z.HasUserChange)
+	o = msgp.AppendBool(o, z.MayLackVersions)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Versions)))
+	for za0001 := range z.Versions {
+		o, err = z.Versions[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Versions", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ImportState) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.HasRecord, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasRecord")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasUserChange, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasUserChange")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.MayLackVersions, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MayLackVersions")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Versions")
+			return
+		}
+		if zb0002 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Versions) >= int(zb0002) {
+			z.Versions = (z.Versions)[:zb0002]
+		} else {
+			z.Versions = make([]ImportedVersion, zb0002)
+		}
+		for za0001 := range z.Versions {
+			bts, err = z.Versions[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Versions", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ImportState) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Versions {
+		s += z.Versions[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ImportedVersion) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o, err = z.Info.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Info")
+		return
+	}
+	o = msgp.AppendString(o, z.ETag)
+	o = msgp.AppendInt64(o, z.Size)
+	o = msgp.AppendInt64(o, z.ModifiedAt)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ImportedVersion) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Info.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Info")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ETag, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ETag")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Size, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Size")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ModifiedAt, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ModifiedAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ImportedVersion) Msgsize() (s int) {
+	s = 1 + z.Info.Msgsize() + msgp.StringPrefixSize + len(z.ETag) + msgp.Int64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *LockRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 6
@@ -6984,6 +7199,54 @@ func (z *RequestID) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z RequeueTombstones) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendUint64(o, uint64(z.Bucket))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RequeueTombstones) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Bucket")
+				return
+			}
+			z.Bucket = object.BucketID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z RequeueTombstones) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z ReservePacks) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -9080,8 +9343,8 @@ func (z Versioning) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 24
-	o = append(o, 0xdc, 0x0, 0x18)
+	// array header, size 25
+	o = append(o, 0xdc, 0x0, 0x19)
 	o, err = z.Request.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Request")
@@ -9167,6 +9430,14 @@ func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Lock.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Lock")
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Imported)))
+	for za0001 := range z.Imported {
+		o, err = z.Imported[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Imported", za0001)
 			return
 		}
 	}
@@ -9487,6 +9758,31 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0011 uint32
+		zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Imported")
+			return
+		}
+		if zb0011 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Imported) >= int(zb0011) {
+			z.Imported = (z.Imported)[:zb0011]
+		} else {
+			z.Imported = make([]object.Record, zb0011)
+		}
+		for za0001 := range z.Imported {
+			bts, err = z.Imported[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Imported", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9540,6 +9836,10 @@ func (z *Write) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Lock.Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0001 := range z.Imported {
+		s += z.Imported[za0001].Msgsize()
 	}
 	return
 }
@@ -10835,6 +11135,50 @@ func (z *heldCopy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *heldCopy) Msgsize() (s int) {
 	s = 1 + msgp.Uint32Size + msgp.Uint64Size + z.Record.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z importFence) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendUint64(o, z.Revision)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *importFence) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Revision, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Revision")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z importFence) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size
 	return
 }
 

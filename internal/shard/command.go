@@ -81,6 +81,7 @@ const (
 	kindTrimFeed          commandKind = 68
 	kindEraseFeedEntries  commandKind = 69
 	kindRecordDelivery    commandKind = 70
+	kindRequeueTombstones commandKind = 85
 )
 
 func (*Write) getKind() commandKind                 { return kindWrite }
@@ -90,6 +91,7 @@ func (*AdvanceFeeds) getKind() commandKind          { return kindAdvanceFeeds }
 func (*TrimFeed) getKind() commandKind              { return kindTrimFeed }
 func (*EraseFeedEntries) getKind() commandKind      { return kindEraseFeedEntries }
 func (*RecordDelivery) getKind() commandKind        { return kindRecordDelivery }
+func (*RequeueTombstones) getKind() commandKind     { return kindRequeueTombstones }
 func (*FenceBucket) getKind() commandKind           { return kindFenceBucket }
 func (*AdvanceEpoch) getKind() commandKind          { return kindAdvanceEpoch }
 func (*Merge) getKind() commandKind                 { return kindMerge }
@@ -138,6 +140,7 @@ var commandConstructors = [...]func() Command{
 	kindTrimFeed:              func() Command { return new(TrimFeed) },
 	kindEraseFeedEntries:      func() Command { return new(EraseFeedEntries) },
 	kindRecordDelivery:        func() Command { return new(RecordDelivery) },
+	kindRequeueTombstones:     func() Command { return new(RequeueTombstones) },
 	kindFenceBucket:           func() Command { return new(FenceBucket) },
 	kindAdvanceEpoch:          func() Command { return new(AdvanceEpoch) },
 	kindMerge:                 func() Command { return new(Merge) },

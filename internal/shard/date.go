@@ -85,6 +85,9 @@ const maxGatewayOffset = 60_000
 
 // setDate dates record, whose headers w has replaced. previous is the record that reads have returned so far.
 func (w *Write) setDate(tx *transaction, record, previous *object.Record) (err error) {
+	if len(w.Imported) > 0 { // It keeps the source's date.
+		return tx.recordDate(w.Key, record)
+	}
 	clock, dates, version := w.leaderClock, &tx.state.Dates, tx.state.Version
 	if clock.Time == 0 || max(clock.Time-w.Time, w.Time-clock.Time) > maxGatewayOffset {
 		clock = object.ClockReading{Time: w.Time}

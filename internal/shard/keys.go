@@ -12,6 +12,7 @@ const (
 	prefixEarlyResults     = 'C' // position / earlyPageLength -> one byte per position; see EarlyResults
 	prefixFeedPage         = 'F' // bucket, end position -> feed.Page
 	prefixFeedState        = 'G' // bucket -> feed.State
+	prefixImport           = 'J' // -> importFence; bucket, row key of a record -> tombstoneEntry
 	prefixDateSlot         = 'T' // 16 bits of an object's hash -> dateSlot
 	prefixPurgeHistory     = 'P' // 64 or 16 bits of a prefix's hash -> purgeSlot
 	prefixState            = 'S' // -> state

@@ -34,6 +34,10 @@ type CollectTombstones struct {
 	Limit uint64 // The number of entries to examine; zero stands for MaxTombstonesPerCommand.
 	// ClusterVersion selects the format of the purge history, and which dates are kept.
 	ClusterVersion release.ClusterVersion
+	// ImportingBuckets keep their tombstones. ImportRevision is the catalog revision that last changed
+	// that list, or zero if there has never been an import. Both need release.VersionSettledKeys.
+	ImportingBuckets []object.BucketID
+	ImportRevision   uint64
 }
 
 // NewStableVersionUpdate returns a command that raises the stable version. It may collect one tombstone whose date is not ahead of now, in Unix milliseconds.
@@ -44,6 +48,9 @@ func NewStableVersionUpdate(stable object.Version, now int64, clusterVersion rel
 func (c *CollectTombstones) apply(tx *transaction) (any, error) {
 	state := &tx.state
 	state.raiseStable(c.Stable)
+	if isOutdated, err := c.applyImportFence(tx); err != nil || isOutdated {
+		return nil, err
+	}
 	head := state.Tombstones.Head
 	tx.savePage(&tx.buffers.tombstonePage)
 	entries, err := readQueue[tombstoneEntry](tx.batch, prefixTombstone, head, min(state.Tombstones.Tail, head+min(cmp.Or(c.Limit, MaxTombstonesPerCommand), MaxTombstonesPerCommand)))
@@ -67,7 +74,7 @@ func (c *CollectTombstones) apply(tx *transaction) (any, error) {
 		if err := tx.collectCeiling(entry.Key); err != nil { // The tombstone may be its only evidence that a change has merged.
 			return nil, err
 		}
-		if !c.isDateAhead(state, &row.Record) {
+		if !c.isDateAhead(state, &row.Record) && !c.keepForImport(tx, row) {
 			if err := tx.collectTombstone(row, c); err != nil {
 				return nil, err
 			}

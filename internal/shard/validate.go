@@ -54,7 +54,7 @@ func validateCommand(data []byte, version release.ClusterVersion, observeWrite f
 func (w *Write) validate(bodySize int64) error {
 	var isComplete bool
 	switch w.Operation {
-	case OperationDelete, OperationDeletePrefix:
+	case OperationDelete, OperationDeletePrefix, OperationImport:
 		isComplete = true
 	case OperationPut, OperationEdit:
 		isComplete = w.Record != nil
@@ -78,6 +78,10 @@ func (w *Write) validate(bodySize int64) error {
 		return fmt.Errorf("operation %d cannot have a RestatedState", w.Operation)
 	case !isComplete:
 		return fmt.Errorf("operation %d lacks its Record, UploadID, Part or Lock", w.Operation)
+	case w.Operation == OperationImport:
+		return w.validateImport(bodySize)
+	case len(w.Imported) > 0:
+		return fmt.Errorf("operation %d cannot have Imported", w.Operation)
 	case w.isSelfCopy() && w.Versioning == VersioningOff:
 		return fmt.Errorf("a self-copy cannot have versioning %d", w.Versioning)
 	case w.Operation == OperationPut && w.Packed == nil && w.Record.Content.IsInline():

@@ -36,6 +36,9 @@ const (
 	OperationDeletePrefix
 	// OperationEditLock sets the retention or the legal hold of one version from Lock.
 	OperationEditLock
+	// OperationImport stores the versions in Imported, if Key is settled and has no record. Otherwise it fails with
+	// StatusKeyUnsettled or StatusPreconditionFailed. Their inline bodies follow the command, and their blobs must be staged.
+	OperationImport
 )
 
 // Write is a user's change. Its result is a WriteResult.
@@ -73,6 +76,8 @@ type Write struct {
 	// WindowEpoch is the epoch that was active ReplacedStateWindow before Time. It is zero unless IsACLDocument is set.
 	WindowEpoch object.Epoch
 	Lock        *LockRequest // Nil unless the bucket has object lock.
+	// Imported holds the versions of an OperationImport, oldest first, each with its Content.Flags and Headers.ModifiedAt.
+	Imported []object.Record
 
 	leaderClock object.ClockReading `msg:"-"` // See SetLeaderClock.
 }

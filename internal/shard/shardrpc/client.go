@@ -27,6 +27,8 @@ func (r *Router) Write(ctx context.Context, address Address, write *shard.Write,
 	method, lane := selectWriteMethod(write), transport.LaneRequest
 	if write.Packed != nil {
 		method = methodProposePacked
+	} else if write.Operation == shard.OperationImport {
+		method = methodProposeImport
 	}
 	var gracePeriod time.Duration
 	if len(body) > object.MaxSmallBodySize {

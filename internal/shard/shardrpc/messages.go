@@ -210,3 +210,11 @@ type redirect struct {
 	Shard  topology.ShardID
 	Leader topology.NodeID
 }
+
+// importStateRequest holds the arguments of Shard.ReadImportState.
+//
+//msgp:vartuple importStateRequest
+type importStateRequest struct {
+	Key           object.Key
+	ListsVersions bool
+}

@@ -92,6 +92,8 @@ func NewServer(options ServerOptions) *Server {
 	s.HandleRead(methodReadObject, s.handleReadObject)
 	s.HandleRead(methodAwaitShipping, s.handleAwaitShipping)
 	s.handleRead(methodReadUpload, s.bulkWorkers, s.handleReadUpload)
+	s.handleRead(methodReadImportState, s.bulkWorkers, handleReadImportState)
+	s.handleIfServing(methodProposeImport, s.writeHandlers[methodProposeUpload])
 	s.handleRead(methodReadChunk, s.bulkWorkers, handleReadChunk)
 	s.transport.Handle(methodList, s.handleList)
 	return s

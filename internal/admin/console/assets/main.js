@@ -5,6 +5,7 @@ import { updateContent } from "./dom.js";
 import { showDrainReport, showObject } from "./drain.js";
 import { SEVERITY_CLASSES, formatTime } from "./format.js";
 import { pollHistory, renderCharts } from "./history.js";
+import { renderImports } from "./imports.js";
 import { renderNotifications } from "./notifications.js";
 import { CLUSTERS, renderBacklogs, renderCluster, renderEpochs, renderProblems, renderWitness } from "./panels.js";
 
@@ -30,6 +31,7 @@ function renderStatus(status) {
   for (const site of CLUSTERS) updateContent(`cluster-${site}`, renderCluster(status, site, selectedNodeID));
   updateContent("witness", renderWitness(status, selectedNodeID));
   updateContent("backlogs", renderBacklogs(status));
+  updateContent("imports", renderImports(status));
   updateContent("notifications", renderNotifications(status));
   updateContent("epochs", renderEpochs(status));
   updateContent("updated", [describeViewAge(status)]);

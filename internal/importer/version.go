@@ -1,0 +1,161 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/minio/minio-go/v7"
+
+	"github.com/epochstore/epochstore/internal/gateway"
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/s3"
+)
+
+// unsupportedHeaders mark state that an imported version would lose.
+var unsupportedHeaders = []string{"X-Amz-Object-Lock-Mode", "X-Amz-Website-Redirect-Location", "X-Amz-Missing-Meta"}
+
+var groupsByURI = map[string]object.UserID{
+	"http://acs.amazonaws.com/groups/global/AllUsers":           object.AllUsers,
+	"http://acs.amazonaws.com/groups/global/AuthenticatedUsers": object.AuthenticatedUsers,
+}
+
+var permissionsByName = map[string]object.Permission{
+	"READ": object.PermissionRead, "WRITE": object.PermissionWrite, "READ_ACP": object.PermissionReadACL,
+	"WRITE_ACP": object.PermissionWriteACL, "FULL_CONTROL": object.PermissionFullControl,
+}
+
+// versionReader reads one version from the source.
+type versionReader struct {
+	source  *source
+	bucket  gateway.Bucket
+	name    string
+	version sourceVersion
+	headers http.Header // Of the first response.
+}
+
+// describeVersion returns the argument of KeyImport.AddVersion.
+func (r *versionReader) describeVersion(ctx context.Context) (*gateway.SourceVersion, error) {
+	described := &gateway.SourceVersion{
+		Flags: r.version.getFlags(), ModifiedAt: r.version.ModifiedAt, ETag: r.version.ETag,
+		OpenPart:    func(number int) (io.ReadCloser, int64, error) { return r.openPart(ctx, number) },
+		GetMetadata: func() (gateway.Metadata, error) { return r.readMetadata(ctx) },
+	}
+	if _, suffix, isMultipart := strings.Cut(r.version.ETag, "-"); isMultipart {
+		if described.PartCount, _ = strconv.Atoi(suffix); described.PartCount < 1 || described.PartCount > gateway.MaxPartCount {
+			return nil, fmt.Errorf("%w: ETag %q has no valid number of parts", errUnsupported, r.version.ETag)
+		}
+	}
+	return described, nil
+}
+
+func (r *versionReader) openPart(ctx context.Context, number int) (io.ReadCloser, int64, error) {
+	query := url.Values{"versionId": {r.version.ID}}
+	if number > 0 {
+		query.Set("partNumber", strconv.Itoa(number))
+	}
+	response, err := r.source.sendGet(ctx, r.name, query)
+	if err != nil {
+		return nil, 0, err
+	}
+	if err := checkResponse(response); err != nil {
+		return nil, 0, errors.Join(err, response.Body.Close())
+	}
+	if r.headers == nil {
+		r.headers = response.Header
+	}
+	return response.Body, response.ContentLength, nil
+}
+
+func checkResponse(response *http.Response) error {
+	for _, name := range unsupportedHeaders {
+		if response.Header.Get(name) != "" {
+			return fmt.Errorf("%w: it has the header %s", errUnsupported, name)
+		}
+	}
+	switch {
+	case response.Header.Get("X-Amz-Object-Lock-Legal-Hold") == "ON":
+		return fmt.Errorf("%w: it has a legal hold", errUnsupported)
+	case response.ContentLength < 0:
+		return fmt.Errorf("%w: the source sent no Content-Length", errUnsupported)
+	}
+	return nil
+}
+
+func (r *versionReader) readMetadata(ctx context.Context) (gateway.Metadata, error) {
+	if r.version.IsDeleteMarker {
+		return gateway.Metadata{}, nil
+	}
+	var headers []object.Pair
+	for _, name := range slices.Sorted(maps.Keys(r.headers)) {
+		headers = append(headers, object.Pair{Name: strings.ToLower(name), Value: strings.Join(r.headers[name], ",")})
+	}
+	tags, err := r.readTags(ctx)
+	if err != nil {
+		return gateway.Metadata{}, err
+	}
+	metadata, err := s3.MakeImportedMetadata(headers, tags)
+	if err != nil {
+		return metadata, fmt.Errorf("%w: %s", errUnsupported, err.Error())
+	}
+	metadata.Grants, err = r.readGrants(ctx)
+	return metadata, err
+}
+
+func (r *versionReader) readTags(ctx context.Context) (tags []object.Pair, err error) {
+	if count := r.headers.Get("X-Amz-Tagging-Count"); count == "" || count == "0" {
+		return nil, nil
+	}
+	var document struct {
+		Tags []struct{ Key, Value string } `xml:"TagSet>Tag"`
+	}
+	err = r.source.readDocument(ctx, r.name, url.Values{"tagging": {""}, "versionId": {r.version.ID}}, &document)
+	for _, tag := range document.Tags {
+		tags = append(tags, object.Pair{Name: tag.Key, Value: tag.Value})
+	}
+	return tags, err
+}
+
+// readGrants returns the grants to others than the version's owner, who becomes the owner of the bucket.
+func (r *versionReader) readGrants(ctx context.Context) (grants []object.Grant, err error) {
+	if r.headers.Get("Server") == "MinIO" { // It has no object ACLs, and answers with a constant.
+		return nil, nil
+	}
+	var document struct {
+		Owner  struct{ ID string }
+		Grants []struct {
+			Grantee    struct{ ID, URI string }
+			Permission string
+		} `xml:"AccessControlList>Grant"`
+	}
+	err = r.source.readDocument(ctx, r.name, url.Values{"acl": {""}, "versionId": {r.version.ID}}, &document)
+	if refusal, _ := errors.AsType[minio.ErrorResponse](err); refusal.StatusCode == http.StatusNotImplemented {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	for _, stated := range document.Grants {
+		grant := object.Grant{Grantee: groupsByURI[stated.Grantee.URI], Permission: permissionsByName[stated.Permission]}
+		if stated.Grantee.URI == "" {
+			if stated.Grantee.ID == document.Owner.ID {
+				continue
+			}
+			grant.Grantee = r.source.Grantees[stated.Grantee.ID]
+		}
+		switch {
+		case grant.Grantee == "" || grant.Permission == 0:
+			return nil, fmt.Errorf("%w: its ACL grants %.20s to %.100q, which no --grantee maps", errUnsupported, stated.Permission, stated.Grantee.ID+stated.Grantee.URI)
+		case len(r.bucket.GetEffectiveGrants([]object.Grant{grant})) == 0, grant.IsPublic() && r.bucket.PublicAccessBlock.BlocksACLs:
+			return nil, fmt.Errorf("%w: the ownership controls or the public access block of the bucket forbid its grant to %s", errUnsupported, grant.Grantee)
+		}
+		grants = append(grants, grant)
+	}
+	return grants, nil
+}

@@ -1,0 +1,35 @@
+package shardrpc
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/epochstore/epochstore/internal/base/codec"
+	"github.com/epochstore/epochstore/internal/network/transport"
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/shard"
+)
+
+// An import has methods of its own, so that the scheduler does not take it for a user.
+const (
+	methodReadImportState transport.Method = 605
+	methodProposeImport   transport.Method = 606
+)
+
+// ReadImportState reads the result of Shard.ReadImportState linearizably.
+func (r *Router) ReadImportState(ctx context.Context, address Address, key object.Key, listsVersions bool) (state shard.ImportState, err error) {
+	_, err = r.callRead(ctx, address, methodReadImportState, &importStateRequest{Key: key, ListsVersions: listsVersions}, &state)
+	return state, err
+}
+
+func handleReadImportState(request Request) error {
+	var input importStateRequest
+	if _, err := input.UnmarshalMsg(request.Payload); err != nil {
+		return fmt.Errorf("decode import state request: %w", err)
+	}
+	state, err := request.Shard.ReadImportState(input.Key, input.ListsVersions)
+	if err != nil {
+		return err
+	}
+	return request.replyWithBody(codec.Encode(&state), nil)
+}

@@ -97,6 +97,8 @@ func (s *Submission) FormatArguments() string {
 		return command.UserName + " " + command.Key.ID
 	case *SetNotificationTarget:
 		return fmt.Sprintf("%s removed=%t", command.Name, command.Target == nil)
+	case *OpenImport:
+		return command.Bucket.Name
 	case *RegisterCertificates:
 		var texts []string
 		for _, certificate := range command.Certificates {

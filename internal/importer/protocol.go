@@ -14,7 +14,7 @@ import (
 
 // The methods. A node of the primary serves them.
 const (
-	methodReconcileKeys transport.Method = 607 + iota
+	methodReconcileKeys transport.Method = 612 + iota
 	MethodOpen                           // OpenRequest -> nothing
 	MethodReport                         // ReportRequest -> ReportPage
 )

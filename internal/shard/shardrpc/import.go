@@ -12,8 +12,8 @@ import (
 
 // An import has methods of its own, so that the scheduler does not take it for a user.
 const (
-	methodReadImportState transport.Method = 605
-	methodProposeImport   transport.Method = 606
+	methodReadImportState transport.Method = 610
+	methodProposeImport   transport.Method = 611
 )
 
 // ReadImportState reads the result of Shard.ReadImportState linearizably.

@@ -20,8 +20,11 @@ var (
 	errImportUnsettled = fmt.Errorf("%w, so the key cannot be imported yet", ErrKeyUnsettled)
 )
 
-// KeyImporter imports the named key of bucket, if the source has it. It may return nil only if the key has a record or the source lacks it.
-type KeyImporter func(ctx context.Context, bucket Bucket, name string) error
+// importUser gives all imports together the share of one user. No user ID contains a colon.
+const importUser object.UserID = "system:import"
+
+// KeyImporter imports the named key of bucket, if the source has it. It reports whether it has; the key then has a record on the primary.
+type KeyImporter func(ctx context.Context, bucket Bucket, name string) (isInSource bool, err error)
 
 // SetKeyImporter must be called before the gateway serves requests.
 func (g *Gateway) SetKeyImporter(importer KeyImporter) { g.importKey = importer }
@@ -35,7 +38,13 @@ func (g *Gateway) awaitImport(ctx context.Context, bucket Bucket, name string) e
 	if state, err := g.readImportState(ctx, bucket, name, false); err != nil || state.HasRecord {
 		return err
 	}
-	return g.importKey(ctx, bucket, name)
+	if isInSource, err := g.importKey(ctx, bucket, name); err != nil || !isInSource {
+		return err
+	}
+	if state, err := g.readImportState(ctx, bucket, name, false); err != nil || state.HasRecord {
+		return err
+	}
+	return fmt.Errorf("%w: the primary changed while the key was imported", ErrUnavailable)
 }
 
 // awaitImportForWrite is awaitImport for a write whose effect depends on the versions of its key. Any other upload or delete does not wait.
@@ -72,7 +81,7 @@ type KeyImport struct {
 // BeginImport reads the state of a key on the primary. It fails with ErrKeyUnsettled if the key has no record
 // and a drain may bring one. Unless it fails, the caller calls Close.
 func (g *Gateway) BeginImport(ctx context.Context, bucket Bucket, name string) (_ *KeyImport, err error) {
-	bucket = Bucket{Bucket: bucket.Bucket, revision: bucket.revision, Pulls: new(PullRecorder)} // Without the authority of a request.
+	bucket = Bucket{Bucket: bucket.Bucket, User: importUser, revision: bucket.revision, Pulls: new(PullRecorder)} // Without the authority of a request.
 	if bucket.Cluster, err = g.findWritableCluster(ctx); err != nil {
 		return nil, err
 	}
@@ -157,7 +166,7 @@ func (k *KeyImport) storePart(ctx context.Context, version *SourceVersion, numbe
 		return md5.Sum(k.inline[offset:]), err
 	}
 	hash := md5.New()
-	stored, err := k.gateway.storeBody(ctx, k.write.Key, Body{Size: size, Reader: unverifiedReader{io.TeeReader(reader, hash)}}, false)
+	stored, err := k.gateway.storeBody(ctx, k.bucket.User, k.write.Key, Body{Size: size, Reader: unverifiedReader{io.TeeReader(reader, hash)}}, false)
 	if err != nil {
 		return digest, err
 	}

@@ -55,11 +55,12 @@ func (r *KeyReport) IsFailure() bool {
 	return r.Outcome == OutcomeFailed || r.Outcome == OutcomeDifferent
 }
 
-// retryWithBackoff calls attempt up to maxAttemptCount times, until it succeeds or fails with errUnsupported.
+// retryWithBackoff calls attempt up to maxAttemptCount times, until it succeeds or fails in a way that this node cannot overcome.
 func retryWithBackoff(ctx context.Context, attempt func() error) error {
 	for count := 1; ; count++ {
 		err := attempt()
-		if err == nil || errors.Is(err, errUnsupported) || errors.Is(err, gateway.ErrNotPrimary) || count == maxAttemptCount {
+		if err == nil || errors.Is(err, errUnsupported) || errors.Is(err, gateway.ErrNotPrimary) ||
+			errors.Is(err, gateway.ErrImportClosed) || count == maxAttemptCount {
 			return err
 		}
 		delay := firstRetryDelay << count

@@ -123,34 +123,36 @@ func (s *Service) discardSources(open map[object.BucketID]*control.Import) {
 }
 
 // importRequestedKey is a gateway.KeyImporter. Its errors reach S3 clients, so they do not describe the source.
-func (s *Service) importRequestedKey(ctx context.Context, bucket gateway.Bucket, name string) error {
+func (s *Service) importRequestedKey(ctx context.Context, bucket gateway.Bucket, name string) (isInSource bool, err error) {
 	results := s.requests.DoChan(fmt.Sprint(bucket.ID, "/", name), func() (any, error) {
 		if !s.requestSlots.TryAcquire(1) {
 			return nil, gateway.ErrOverloaded
 		}
 		defer s.requestSlots.Release(1)
-		return nil, s.importNamedKey(s.ctx, bucket.ID, name)
+		return s.importNamedKey(s.ctx, bucket.ID, name)
 	})
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	select {
 	case <-ctx.Done():
-		return fmt.Errorf("%w: the key is being imported", gateway.ErrUnavailable)
+		return false, fmt.Errorf("%w: the key is being imported", gateway.ErrUnavailable)
 	case result := <-results:
 		switch err := result.Err; {
-		case err == nil, errors.Is(err, gateway.ErrImportClosed):
-			return nil
+		case err == nil:
+			return result.Val.(bool), nil
+		case errors.Is(err, gateway.ErrImportClosed):
+			return false, nil
 		case errors.Is(err, gateway.ErrOverloaded):
-			return gateway.ErrOverloaded
+			return false, gateway.ErrOverloaded
 		}
-		return fmt.Errorf("%w: the key has not been imported", gateway.ErrUnavailable)
+		return false, fmt.Errorf("%w: the key has not been imported", gateway.ErrUnavailable)
 	}
 }
 
-func (s *Service) importNamedKey(ctx context.Context, id object.BucketID, name string) error {
+func (s *Service) importNamedKey(ctx context.Context, id object.BucketID, name string) (isInSource bool, err error) {
 	j, err := s.openJob(ctx, id)
 	if err != nil {
-		return err
+		return false, err
 	}
 	var key sourceKey
 	err = retryWithBackoff(ctx, func() (err error) {
@@ -158,13 +160,13 @@ func (s *Service) importNamedKey(ctx context.Context, id object.BucketID, name s
 		return err
 	})
 	if err != nil || len(key.Versions) == 0 {
-		return err
+		return false, err
 	}
 	report, err := j.reconcileKey(ctx, &key)
 	if err == nil && report.Outcome == OutcomeFailed {
-		return errors.New(report.Reason)
+		return true, errors.New(report.Reason)
 	}
-	return err
+	return true, err
 }
 
 // handleBatch serves methodReconcileKeys.

@@ -83,6 +83,8 @@ func checkResponse(response *http.Response) error {
 	switch {
 	case response.Header.Get("X-Amz-Object-Lock-Legal-Hold") == "ON":
 		return fmt.Errorf("%w: it has a legal hold", errUnsupported)
+	case strings.HasPrefix(response.Header.Get("X-Amz-Server-Side-Encryption"), "aws:kms"):
+		return fmt.Errorf("%w: it has SSE-KMS, so its ETag is no MD5 digest", errUnsupported)
 	case response.ContentLength < 0:
 		return fmt.Errorf("%w: the source sent no Content-Length", errUnsupported)
 	}

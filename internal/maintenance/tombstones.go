@@ -43,9 +43,6 @@ func (w *worker) collectTombstones(ctx context.Context) error {
 			Stable: stable, Time: w.options.Now().UnixMilli(), Limit: tombstonesPerCommand, ClusterVersion: w.options.GetConfiguration().ClusterVersion,
 		}
 		command.ImportingBuckets, command.ImportRevision = configuration.ListImportingBuckets(), configuration.ImportRevision
-		if w.options.GetConfiguration().ImportRevision != configuration.ImportRevision {
-			return nil
-		}
 		if found, err := w.Shard.HasCollectableTombstones(command); err != nil || !found {
 			return err
 		}

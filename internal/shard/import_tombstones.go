@@ -24,16 +24,15 @@ func loadImportRevision(rows rowReader) (uint64, error) {
 }
 
 // applyImportFence makes the shard refuse the imports of gateways whose catalog precedes ImportRevision.
-// It reports whether ImportingBuckets is outdated, because the shard has applied a later revision.
-func (c *CollectTombstones) applyImportFence(tx *transaction) (isOutdated bool, err error) {
+func (c *CollectTombstones) applyImportFence(tx *transaction) error {
 	if c.ImportRevision == 0 {
-		return false, nil
+		return nil
 	}
 	revision, err := loadImportRevision(tx.batch)
 	if err == nil && c.ImportRevision > revision {
 		tx.setValue(importFenceKey, &importFence{Revision: c.ImportRevision})
 	}
-	return c.ImportRevision < revision, err
+	return err
 }
 
 // keepForImport reports whether an open import needs the tombstone in row, and then stores its entry for RequeueTombstones.

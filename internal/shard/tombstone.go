@@ -48,7 +48,7 @@ func NewStableVersionUpdate(stable object.Version, now int64, clusterVersion rel
 func (c *CollectTombstones) apply(tx *transaction) (any, error) {
 	state := &tx.state
 	state.raiseStable(c.Stable)
-	if isOutdated, err := c.applyImportFence(tx); err != nil || isOutdated {
+	if err := c.applyImportFence(tx); err != nil {
 		return nil, err
 	}
 	head := state.Tombstones.Head

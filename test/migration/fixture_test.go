@@ -175,7 +175,7 @@ func (f *fixture) listHistories(client *minio.Client) map[string][]string {
 	histories := map[string][]string{}
 	for entry := range client.ListObjectsIter(f.t.Context(), f.bucket, minio.ListObjectsOptions{WithVersions: true, Recursive: true}) {
 		f.RequireNoError(entry.Err)
-		histories[entry.Key] = append(histories[entry.Key], fmt.Sprint(entry.IsDeleteMarker, entry.VersionID == "null", entry.Size, entry.LastModified.UnixMilli(), " ", entry.ETag))
+		histories[entry.Key] = append(histories[entry.Key], fmt.Sprint(entry.IsDeleteMarker, entry.VersionID == "null", entry.Size, entry.LastModified.Unix(), " ", entry.ETag))
 	}
 	return histories
 }

@@ -7,6 +7,8 @@ import (
 	"math"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -245,4 +247,16 @@ func TestDeadNotificationTargetRaisesAnAlert(t *testing.T) {
 	f.requireContains(f.waitForProblemMetrics(nodeA0, problem.NotificationsDelayed), `epochstore_notification_lag_events{bucket="`+bucket+`",node="a0",site="a",target="hook"}`)
 	isDown.Store(false)
 	f.expectDiagnosis(tabs)
+}
+
+func TestConsoleShowsAnImport(t *testing.T) {
+	f := startFixture(t)
+	tab, endpoint, root := f.openConsole(nodeA0), f.GetEndpoints(clusterA)[0], f.GetConfig().Root
+	f.uploadObjects(clusterA, 3, "source")
+	f.RequireNoError(f.NewClient(endpoint).MakeBucket(t.Context(), "copy", minio.MakeBucketOptions{}))
+	keyPath := filepath.Join(t.TempDir(), "source.key")
+	f.RequireNoError(os.WriteFile(keyPath, []byte(root.AccessKey+" "+root.SecretKey), 0o600))
+	f.RunCommand("import", "start", "copy", "--source-bucket", bucket, "--endpoint", endpoint, "--key-file", keyPath, "--ca-file", f.GetAuthorityPath())
+	tab.waitForText("Import: "+endpoint+"/"+bucket+" → copy", "complete", "3 of 3")
+	tab.checkLayout("import")
 }

@@ -1,0 +1,68 @@
+package shard
+
+import (
+	"testing"
+
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/testutil/require"
+)
+
+// newImportWrite returns the import of a version and a delete marker above it.
+func newImportWrite(key object.Key) *Write {
+	return &Write{Operation: OperationImport, Key: key, Versioning: VersioningEnabled, Revision: 5, Imported: []object.Record{
+		{Content: object.Content{Flags: object.ContentHasVersionID}, Headers: object.Headers{ModifiedAt: 1000}},
+		{Content: object.Content{Flags: object.ContentHasVersionID | object.ContentIsDeleteMarker}, Headers: object.Headers{ModifiedAt: 2000}},
+	}}
+}
+
+func TestImportStoresAllVersionsOrNone(t *testing.T) {
+	replica, key := newTestLink(t).a, makeNamedKey("key")
+	unsettled, incomplete := newImportWrite(key), newImportWrite(key)
+	unsettled.IsKeyUnsettled = true
+	incomplete.Imported = append(incomplete.Imported, object.Record{Content: object.Content{Size: 1, Parts: []object.Part{{Blob: object.BlobID{1}, Size: 1}}}})
+	for expected, write := range map[WriteStatus]*Write{StatusKeyUnsettled: unsettled, StatusMissingChunks: incomplete} {
+		if status := replica.write(write).Status; status != expected || require.Value(replica.ReadImportState(key, true)).HasRecord {
+			t.Fatalf("the import has status %d or has left a record, expected status %d", status, expected)
+		}
+	}
+	for _, expected := range []WriteStatus{StatusApplied, StatusPreconditionFailed} {
+		status, state := replica.write(newImportWrite(key)).Status, require.Value(replica.ReadImportState(key, true))
+		if status != expected || len(state.Versions) != 2 || state.Versions[0].ModifiedAt != 1000 || !state.Versions[1].Info.Flags.IsDeleteMarker() || state.HasUserChange {
+			t.Fatalf("the import has status %d and leaves %+v, expected status %d and both versions", status, state, expected)
+		}
+	}
+}
+
+func TestImportNeverFollowsAUsersDelete(t *testing.T) {
+	key := makeNamedKey("key")
+	for name, deletion := range map[string]Write{
+		"delete":          {Operation: OperationDelete, Key: key},
+		"purge":           {Operation: OperationDeletePrefix, Key: makeNamedKey("k")},
+		"version removal": {Operation: OperationDelete, Key: key.MakeVersionKey(object.VersionID{Version: object.Version{Epoch: 1, Sequence: 1}}), Versioning: VersioningExact},
+	} {
+		t.Run(name, func(t *testing.T) {
+			link := newTestLink(t)
+			replica := link.a
+			replica.write(&Write{Operation: OperationPut, Key: key, Record: new(object.Record), Versioning: min(deletion.Versioning, VersioningEnabled)})
+			replica.write(&deletion)
+			link.shipAll()
+			replica.run(&SweepPrefixes{Steps: require.Value(replica.PlanSweep(object.Key{})), Stable: replica.getStable()})
+			importing := []object.BucketID{key.Bucket}
+			replica.run(&CollectTombstones{Stable: replica.getStable(), ImportingBuckets: importing, ImportRevision: 5})
+			if status := replica.write(newImportWrite(key)).Status; status != StatusPreconditionFailed || replica.GetTombstoneCount() != 0 {
+				t.Fatalf("the import has status %d, and %d tombstones are queued; expected a refusal and none", status, replica.GetTombstoneCount())
+			}
+			if command := require.Value(replica.PlanRequeue(importing)); command != nil {
+				t.Fatalf("PlanRequeue returns %+v while the import is open", command)
+			}
+
+			// The import is closed, and a delayed write follows the collection.
+			replica.run(require.Value(replica.PlanRequeue(nil)))
+			replica.run(&CollectTombstones{Stable: replica.getStable(), ImportRevision: 6})
+			status := replica.write(newImportWrite(key)).Status
+			if state := require.Value(replica.ReadImportState(key, true)); status != StatusBucketFenced || state.HasRecord || require.Value(replica.PlanRequeue(nil)) != nil {
+				t.Errorf("the delayed import has status %d and finds %+v, expected a fence and no kept tombstone", status, state)
+			}
+		})
+	}
+}

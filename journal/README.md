@@ -136,6 +136,7 @@ time, so its names and figures may be out of date. The [manual](../README.md#doc
 | [newer-clients](newer-clients.md) | What the CRT, OpenTofu and MinIO's tools expect |
 | [diagnosis](diagnosis.md) | One diagnosis for the console, `status` and the alerts |
 | [sdk-retries](sdk-retries.md) | Failovers that fit an SDK's retry quota |
+| [import](import.md) | Moving a bucket in while its users write |
 
 ## Testing
 

@@ -111,6 +111,7 @@ var windowedCommands = []reflect.Type{
 	reflect.TypeFor[SetObjectOwnership](), reflect.TypeFor[SetBucketLifecycle](), reflect.TypeFor[ConfirmBucketCreation](),
 	reflect.TypeFor[SetBucketConsistency](), reflect.TypeFor[SetBucketTags](), reflect.TypeFor[SetBucketFeed](),
 	reflect.TypeFor[SetBucketDurability](), reflect.TypeFor[SetBucketNotifications](), reflect.TypeFor[SetBucketObjectLock](),
+	reflect.TypeFor[OpenImport](), reflect.TypeFor[RecordImportProgress](),
 	reflect.TypeFor[SetBucketEncryption](), reflect.TypeFor[SetBucketQuota](), reflect.TypeFor[RecordQuotaUsage](),
 }
 

@@ -256,6 +256,10 @@ func (r RecordImportProgress) apply(c *Configuration, _ time.Time) error {
 	return nil
 }
 
+func (r RecordImportProgress) isOutdated(c *Configuration, origin Origin) bool {
+	return c.ChangeRevisions[makeImportRegister(r.Bucket)] > origin.Revision
+}
+
 // RepeatImportComparison starts the comparison again, which also imports each missing key.
 type RepeatImportComparison struct {
 	BucketName string

@@ -47,6 +47,7 @@ type fixture struct {
 	clients map[topology.Site]*minio.Client
 
 	source           *minio.Client
+	sourceCluster    *testcluster.Cluster // Nil with -source-endpoint.
 	endpoint, secret string
 	keyPath          string
 	// isListingBlocked throttles the listings of the whole bucket, so that only requests import keys.
@@ -69,7 +70,7 @@ func startFixture(t *testing.T, bucket, endpoint string) *fixture {
 		source := testcluster.Start(t, devcluster.Options{ManualFailover: true, ShardCount: 2})
 		address := source.GetEndpoints(clusterA)[0]
 		accessKey, f.secret, f.source = source.GetConfig().Root.AccessKey, source.GetConfig().Root.SecretKey, source.NewClient(address)
-		f.endpoint = f.startProxy(address)
+		f.sourceCluster, f.endpoint = source, f.startProxy(address)
 	}
 	require.NoError(t, os.WriteFile(f.keyPath, []byte(accessKey+" "+f.secret+"\n"), 0o600))
 	f.Cluster = testcluster.Start(t, devcluster.Options{ManualFailover: true})

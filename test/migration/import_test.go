@@ -1,6 +1,7 @@
 package migration
 
 import (
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -16,6 +17,7 @@ import (
 	"github.com/epochstore/epochstore/internal/admin/console"
 	"github.com/epochstore/epochstore/internal/importer"
 	"github.com/epochstore/epochstore/internal/testutil/require"
+	"github.com/epochstore/epochstore/internal/testutil/testcluster"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -271,4 +273,35 @@ func TestRebuiltClusterKeepsTheTombstonesOfAnImport(t *testing.T) {
 	f.checkObject(clusterB, "deleted", objectState{})
 	f.checkObject(clusterB, "purged/key", objectState{})
 	f.checkObject(clusterB, "untouched", require.Value(f.readObject(f.source, "untouched", "")))
+}
+
+func TestImportMapsGranteesAndPausesAtTheQuota(t *testing.T) {
+	t.Parallel()
+	f, ctx := startFixture(t, "archive", ""), t.Context()
+	createUser := func(cluster *testcluster.Cluster) string {
+		var user struct {
+			ID string `json:"id"`
+		}
+		f.RequireNoError(json.Unmarshal([]byte(cluster.RunCommand("user", "create", "ann", "--json")), &user))
+		return user.ID
+	}
+	sourceID, localID := createUser(f.sourceCluster), createUser(f.Cluster)
+	f.RequireNoError(f.source.MakeBucket(ctx, f.bucket, minio.MakeBucketOptions{}))
+	f.putSourceKeys(minio.PutObjectOptions{UserMetadata: map[string]string{"x-amz-grant-read": "id=" + sourceID}}, "shared")
+	f.isListingBlocked.Store(true)
+	f.RequireNoError(f.startImport())
+	f.RunCommand("bucket", "set", f.bucket, "--quota-objects", "1")
+	f.WaitUntil("the quota is reached", func() bool { return f.putObject(f.clients[clusterA], "own", "user", minio.PutObjectOptions{}) != nil })
+	f.isListingBlocked.Store(false)
+	f.WaitUntil("the copy pauses", func() bool { return strings.Contains(f.getImportStatus().LastError, "quota") })
+	f.RunCommand("bucket", "set", f.bucket, "--quota-objects", "0")
+	_, err := f.TryCommand("import", "status", f.bucket, "--wait")
+	f.requireError(err, "no --grantee maps")
+
+	f.RequireNoError(f.startImport("--grantee", sourceID+"=ann"))
+	f.RunCommand("import", "retry", f.bucket)
+	f.RunCommand("import", "status", f.bucket, "--wait")
+	if record := f.RunCommand("inspect", f.bucket, "shared", "--json"); !strings.Contains(record, localID+"=READ") {
+		t.Errorf("the record is %s, expected a grant to %s", record, localID)
+	}
 }

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	supervisionInterval = 500 * time.Millisecond
+	supervisionInterval = 250 * time.Millisecond
 	checkpointInterval  = 2 * time.Second
 	batchRetryDelay     = time.Second
 	batchLength         = 64

@@ -12,6 +12,7 @@ import (
 	"github.com/epochstore/epochstore/internal/base/wait"
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/s3"
+	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/shard"
 )
 
@@ -75,6 +76,7 @@ type job struct {
 	*Service
 	source *source
 	bucket gateway.Bucket
+	class  scheduler.Class // Of its commits.
 }
 
 // reconcileKey imports key unless it has a record, and compares it otherwise. An error says nothing about the key, so the caller repeats the call later.
@@ -116,7 +118,7 @@ func (j *job) attemptKey(ctx context.Context, key *sourceKey) (report KeyReport,
 		}
 	}
 	// After ErrPreconditionFailed, the next attempt finds the record.
-	return KeyReport{Key: key.Name, Outcome: OutcomeImported}, keyImport.Commit(ctx)
+	return KeyReport{Key: key.Name, Outcome: OutcomeImported}, keyImport.Commit(scheduler.WithClass(ctx, j.class))
 }
 
 func (j *job) addVersion(ctx context.Context, keyImport *gateway.KeyImport, name string, version sourceVersion) error {

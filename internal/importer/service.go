@@ -107,7 +107,7 @@ func (s *Service) openJob(ctx context.Context, id object.BucketID) (*job, error)
 			return nil, err
 		}
 	}
-	return &job{Service: s, source: s.sources[id], bucket: bucket}, nil
+	return &job{Service: s, source: s.sources[id], bucket: bucket, class: scheduler.ClassDrain}, nil
 }
 
 // discardSources drops the connections and the secret of each import that is not among open.
@@ -154,6 +154,7 @@ func (s *Service) importNamedKey(ctx context.Context, id object.BucketID, name s
 	if err != nil {
 		return false, err
 	}
+	j.class = scheduler.ClassUser
 	var key sourceKey
 	err = retryWithBackoff(ctx, func() (err error) {
 		key, err = j.source.findKey(ctx, name)

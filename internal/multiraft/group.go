@@ -103,12 +103,17 @@ func (g *Group) GetStatus() Status { return *g.status.Load() }
 // The caller must not modify data until then. Commands that are applied keep the
 // order of their Propose calls.
 func (g *Group) Propose(data []byte, done func(result any, err error)) {
-	// SetNewShards precedes ConfirmWatermarks, so IsNewShard is valid only after AreWatermarksChecked.
-	if !g.id.IsControl() && (!g.host.AreWatermarksChecked() || g.IsNewShard()) {
+	if !g.AcceptsWrites() {
 		done(nil, ErrNotLeader)
 		return
 	}
 	g.submitProposal(proposal{data: data, done: done})
+}
+
+// AcceptsWrites reports whether the replica may propose a command that issues versions for a gateway, if it leads.
+func (g *Group) AcceptsWrites() bool {
+	// SetNewShards precedes ConfirmWatermarks, so IsNewShard is valid only after AreWatermarksChecked.
+	return g.id.IsControl() || g.host.AreWatermarksChecked() && !g.IsNewShard()
 }
 
 // IsNewShard reports whether Propose fails because of Host.SetNewShards. Commit, which serves no user's write, is unaffected.

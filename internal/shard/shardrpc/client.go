@@ -12,6 +12,7 @@ import (
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/pack"
+	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/shard"
 )
 
@@ -27,7 +28,7 @@ func (r *Router) Write(ctx context.Context, address Address, write *shard.Write,
 	method, lane := selectWriteMethod(write), transport.LaneRequest
 	if write.Packed != nil {
 		method = methodProposePacked
-	} else if write.Operation == shard.OperationImport {
+	} else if write.Operation == shard.OperationImport && scheduler.GetClass(ctx) != scheduler.ClassUser {
 		method = methodProposeImport
 	}
 	var gracePeriod time.Duration

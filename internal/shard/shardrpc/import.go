@@ -5,8 +5,10 @@ import (
 	"fmt"
 
 	"github.com/epochstore/epochstore/internal/base/codec"
+	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/shard"
 )
 
@@ -20,6 +22,22 @@ const (
 func (r *Router) ReadImportState(ctx context.Context, address Address, key object.Key, listsVersions bool) (state shard.ImportState, err error) {
 	_, err = r.callRead(ctx, address, methodReadImportState, &importStateRequest{Key: key, ListsVersions: listsVersions}, &state)
 	return state, err
+}
+
+// handleProposeImport is handleProposeUpload for an import that no user waits for. A small one enters the log behind users' commands.
+func (s *Server) handleProposeImport(request Request) {
+	if len(request.Payload) >= minLargeCommandSize || !request.Group.AcceptsWrites() {
+		s.handleProposeUpload(request)
+	} else if s.admitProposal(request) {
+		go func() {
+			ctx := scheduler.WithClass(request.call.GetContext(), scheduler.ClassDrain)
+			result, err := request.Group.Commit(ctx, multiraft.AnyTerm, request.Payload)
+			if err != nil && ctx.Err() != nil {
+				err = ErrOutcomeUnknown
+			}
+			request.replyToProposal(result, err)
+		}()
+	}
 }
 
 func handleReadImportState(request Request) error {

@@ -37,10 +37,10 @@ Four clients that upload 1 KiB in a closed loop, on the same 7 cores:
 | Proposed like users' writes | 2.3, 7.5; 2.2, 7.9 | 5.4, 15.8; 4.6, 23.8 |
 | In the drain class | 1.9, 7.2; 1.8, 6.1 | 4.3, 11.6; 4.2, 13.9 |
 
-Users still lose about half of their rate there, because the import's downloads and the standby's merges take the same processors, and only its concurrency follows the scheduler.
+The second run misses the gate of 5 ms more at p99. Users lose about half of their rate there, because the import's downloads and the standby's merges take the same processors, and only its concurrency follows the scheduler.
 
 `TestImportUnderLoadAndFaults` with 300,000 keys from MinIO (333,015 versions and delete markers, 15 multipart objects) passed through a node kill, a cut link, a failover and a failback,
-while users changed 32,387 keys. The copy took 197 s, in the first design, and the comparison 28 s.
+once with each design. Users changed 32,387 and 24,093 keys. The copy took 197 and 102 s, and the comparison 28 and 26 s.
 
 ## What remains
 

@@ -30,7 +30,8 @@ func (f *fixture) sendRequest(method, path string, isAnonymous bool) int {
 		request.Header.Set("X-Amz-Content-Sha256", "UNSIGNED-PAYLOAD")
 		request = signer.SignV4(*request, file.Root.AccessKey, file.Root.SecretKey, "", file.S3.Region)
 	}
-	response := require.Value(f.NewTransport().RoundTrip(request))
+	response, err := f.NewTransport().RoundTrip(request)
+	f.RequireNoError(err)
 	defer response.Body.Close()
 	require.Value(io.Copy(io.Discard, response.Body))
 	return response.StatusCode
@@ -145,7 +146,8 @@ func (f *fixture) hasQueuedTombstones() bool {
 	for _, id := range f.ListNodes(clusterA, clusterB) {
 		request := require.Value(http.NewRequestWithContext(f.t.Context(), http.MethodGet, "http://"+require.Value(f.GetConfig().FindNode(id)).AdminAddress+"/metrics", nil))
 		request.SetBasicAuth(console.UserName, f.GetConfig().Console.Password)
-		response := require.Value(f.NewTransport().RoundTrip(request))
+		response, err := f.NewTransport().RoundTrip(request)
+		f.RequireNoError(err)
 		metrics := string(require.Value(io.ReadAll(response.Body)))
 		f.RequireNoError(response.Body.Close())
 		for line := range strings.Lines(metrics) {

@@ -203,30 +203,48 @@ func (r *unitReader) addLastHead(highest object.VersionID) (floor object.Key, er
 	}
 	rows, err := r.source.openVersionRows(r.Key, highest, object.CurrentVersionID)
 	defer func() { err = errors.Join(err, rows.Close()) }()
-	if err != nil || !r.lacksOnlyUploadsBeneath(&rows.summary, highest) || !rows.First() || !r.lacksOnlyUploadsBeneath(&rows.summary, rows.position) {
+	isListed := !rows.summary.latestOfOthers.After(r.Shipped)
+	if err != nil || isListed && len(r.listLackingBeneath(&rows.summary, highest)) == 0 || !rows.First() {
 		return floor, err
 	}
+	headKey := decodeRecordKey(rows.Key())
+	if isListed { // addRecentVersions can add the whole unit.
+		lacking := r.listLackingBeneath(&rows.summary, rows.position)
+		if mayOmit, err := r.needOwnBodies(lacking); len(lacking) == 0 || !mayOmit {
+			return floor, err
+		}
+	}
 	var head recordRow
-	if err := head.load(r.source, decodeRecordKey(rows.Key())); err != nil || !head.Record.IsVisible() || head.Record.Content.Source != nil || !r.mayEndAt(&head.Record) {
+	if err := head.load(r.source, headKey); err != nil || !head.Record.IsVisible() || head.Record.Content.Source != nil || !r.mayEndAt(&head.Record) {
 		return floor, err
 	}
 	r.addRecord(head.key, &head.Record)
 	return head.key, nil
 }
 
-// lacksOnlyUploadsBeneath reports whether a row of summary beneath position may be neither shipped nor due, and no such recent
-// row has been edited or removed. The peer would otherwise show the head before an earlier revocation or removal.
-func (r *unitReader) lacksOnlyUploadsBeneath(summary *versionSummary, position object.VersionID) bool {
-	mayLackRow := summary.latestOfOthers.After(r.Shipped)
+// listLackingBeneath returns the keys of the recent rows of summary beneath position that are neither shipped nor due.
+func (r *unitReader) listLackingBeneath(summary *versionSummary, position object.VersionID) (keys []object.Key) {
 	for _, row := range summary.listRecent() {
-		if row.latest.After(r.Shipped) && row.id.Compare(position) < 0 && !r.isDue(r.Key.MakeVersionKey(row.id)) {
-			if row.latest != row.id.Version {
-				return false
+		if row.latest.After(r.Shipped) && row.id.Compare(position) < 0 {
+			if key := r.Key.MakeVersionKey(row.id); !r.isDue(key) {
+				keys = append(keys, key)
 			}
-			mayLackRow = true
 		}
 	}
-	return mayLackRow
+	return keys
+}
+
+// needOwnBodies reports whether the peer can merge none of the versions of keys without its body.
+// A unit that omitted any other would let its head overtake a revocation, a removal or a delete marker.
+func (r *unitReader) needOwnBodies(keys []object.Key) (bool, error) {
+	var row recordRow
+	for _, key := range keys {
+		err := row.load(r.source, key)
+		if content := &row.Record.Content; err != nil || !row.Record.HasContent() || content.Size == 0 || content.Source != nil || row.Record.GetLatestVersion() != content.Version {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 func (r *unitReader) isDue(key object.Key) bool {

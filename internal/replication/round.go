@@ -7,6 +7,7 @@ import (
 	"github.com/bits-and-blooms/bitset"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/epochstore/epochstore/internal/base/wait"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/scheduler"
@@ -134,11 +135,28 @@ func (w *worker) sendBatches(ctx context.Context, r *round) error {
 		if err := w.sendPass(ctx, r, passRecords, w.Shard.GetCorrectedEnd()); err != nil {
 			return err
 		}
+		if err := r.waitForLinkAdmission(ctx); err != nil {
+			return err
+		}
 		if err := w.sendPass(ctx, r, passBodies, r.from); err != nil {
 			return err
 		}
 	}
 	return w.sendPass(ctx, r, passFinal, r.from)
+}
+
+// waitForLinkAdmission returns once the link has admitted every batch that r has started. Each batch
+// has its own goroutine, so one with bodies could otherwise occupy a slow link before the last deletes.
+func (r *round) waitForLinkAdmission(ctx context.Context) error {
+	for range maxBatchesLoading {
+		if err := wait.AcquireSlot(ctx, r.loadSlots); err != nil {
+			return err
+		}
+	}
+	for range maxBatchesLoading {
+		<-r.loadSlots
+	}
+	return nil
 }
 
 // hasEarlyPasses reports whether r ships its corrections first. Nobody reads a peer that awaits a copy.

@@ -12,7 +12,7 @@ import (
 
 // Above the stable version, the rows of an object say which of its versions existed at any write: the key of a version's
 // tombstone has its creation, and the tombstone its earliest removal. A null version leaves such a tombstone too, if it
-// has object.ContentMayCoverVersions. Any other null version is the lowest, so no edit can mistake another version for it.
+// has object.ContentMayCoverVersions. Any other null version does only if a self-copy may lie beneath it. See mayCoverSelfCopy.
 
 // pastVersion is a version or delete marker that exists or has existed.
 type pastVersion struct {

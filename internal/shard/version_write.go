@@ -108,7 +108,11 @@ func (w *Write) prepareNullVersion(tx *transaction, row *recordRow, content *obj
 func (w *Write) finishNullVersion(tx *transaction, replaced, content *object.Content) error {
 	// No key edit lies between two null versions of one epoch, and orderNullVersions ends the first.
 	hasSuccessor := content.Flags.MayCoverVersions() && content.Version.Epoch == replaced.Version.Epoch
-	if replaced.Flags.MayCoverVersions() && !hasSuccessor {
+	mayCoverCopy, err := w.mayCoverSelfCopy(tx, replaced)
+	if err != nil {
+		return err
+	}
+	if mayCoverCopy || replaced.Flags.MayCoverVersions() && !hasSuccessor {
 		if err := tx.recordNullRemoval(w.Key, replaced, content.Version, w); err != nil {
 			return err
 		}
@@ -120,6 +124,18 @@ func (w *Write) finishNullVersion(tx *transaction, replaced, content *object.Con
 		return tx.recordNullRemoval(w.Key, content, content.Version, w) // It also ends a null version that has yet to drain.
 	}
 	return nil
+}
+
+// mayCoverSelfCopy reports whether replaced, a null version from before its bucket had versioning, may be the target of a key edit and lie above
+// the other cluster's self-copy of an earlier null version. Without a tombstone, the edit would reach that copy. It needs release.VersionSettledKeys.
+func (w *Write) mayCoverSelfCopy(tx *transaction, replaced *object.Content) (bool, error) {
+	if w.Versioning == VersioningOff || !tx.state.hasSummaries() || replaced.Deleted || replaced.Flags.MayCoverVersions() || replaced.Version == (object.Version{}) {
+		return false, nil
+	}
+	if w.mayBeStale(tx, &object.Record{}) {
+		return true, nil
+	}
+	return tx.getView().isUnsettled(w.Key)
 }
 
 // editVersion runs an OperationEdit on the version in row.

@@ -133,6 +133,9 @@ var regressions = map[string]string{
 	"an ACL document publishes the upload that it pulls":                  "put-public suspend | put-private failover copy-private pull document-public",
 	"an upload overtakes the revocation of the version beneath it":        "enable put-public | set-private put-public failover to-primary@1 copy-guest",
 	"an upload overtakes the removal of the version beneath it":           "enable put-public put-public | delete@2 put-public failover to-primary@1 copy-guest",
+	"the grant on a removed null version publishes a self-copy":           "put-private | put-private failover enable copy-private pull set-public delete@1",
+	"the grant on a replaced null version publishes a self-copy":          "put-private | put-private failover enable copy-private to-standby@1 suspend failover set-public put-private",
+	"a null version is removed before the copy beneath it arrives":        "put-private | put-private failover enable copy-private pull set-public failover delete@1",
 	"a delete marker overtakes the one beneath it":                        "put-public enable | copy-private delete delete failover to-primary@2 redeliver set-private send put-private delete@2 delete@1",
 	"an upload arrives without the delete markers above it":               "enable | put-public delete delete delete failover set-public to-standby@1 tag to-standby@1 put-public to-primary@2 delete@1 delete@1",
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -27,7 +28,8 @@ func (g *Gateway) RefreshCatalog(ctx context.Context) (*control.Configuration, e
 // ConfirmBucket validates bucket for an answer that reads no shard. Unlike
 // RefreshCatalog, it works without the control group if bucket is current.
 func (g *Gateway) ConfirmBucket(ctx context.Context, bucket Bucket) error {
-	if _, err := g.HeadObject(ctx, bucket, bucket.Name); !errors.Is(err, ErrNoSuchKey) && !errors.Is(err, ErrStrictUnsettled) {
+	// Any key serves. HeadObject would ask the source of an open import for it.
+	if _, err := g.readRecord(ctx, bucket, bucket.makeVersionKey(bucket.Name, object.CurrentVersionID), 0); !errors.Is(err, ErrStrictUnsettled) {
 		return err
 	}
 	return nil

@@ -6,16 +6,23 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/shard/shardrpc"
+	"github.com/epochstore/epochstore/internal/topology"
 )
 
 // Errors of an import. None had an effect.
 var (
 	ErrImportClosed = errors.New("the import is closed")
 	ErrETagMismatch = errors.New("the ETag is not the MD5 digest of the bytes")
+	// ErrNotImported wraps the reason why a request could not import its key. It reveals that the key has no record, and often that the source has it.
+	ErrNotImported = errors.New("the key has not been imported")
 
 	errImportUnsettled = fmt.Errorf("%w, so the key cannot be imported yet", ErrKeyUnsettled)
 )
@@ -38,13 +45,15 @@ func (g *Gateway) awaitImport(ctx context.Context, bucket Bucket, name string) e
 	if state, err := g.readImportState(ctx, bucket, name, false); err != nil || state.HasRecord {
 		return err
 	}
-	if isInSource, err := g.importKey(ctx, bucket, name); err != nil || !isInSource {
-		return err
+	if isInSource, err := g.importKey(ctx, bucket, name); err != nil {
+		return fmt.Errorf("%w: %w", ErrNotImported, err)
+	} else if !isInSource {
+		return nil
 	}
 	if state, err := g.readImportState(ctx, bucket, name, false); err != nil || state.HasRecord {
 		return err
 	}
-	return fmt.Errorf("%w: the primary changed while the key was imported", ErrUnavailable)
+	return fmt.Errorf("%w: %w: the primary has changed", ErrNotImported, ErrUnavailable)
 }
 
 // awaitImportForWrite is awaitImport for a write whose effect depends on the versions of its key. Any other upload or delete does not wait.
@@ -64,6 +73,24 @@ func (g *Gateway) readImportState(ctx context.Context, bucket Bucket, name strin
 	key := bucket.makeKey(name)
 	state, err = g.router.ReadImportState(ctx, g.findAddress(role.Cluster, key), key, listsVersions)
 	return state, convertError(err)
+}
+
+// HasRecords reports whether any shard of cluster has a version, a tombstone or a purge of bucket.
+func (g *Gateway) HasRecords(ctx context.Context, cluster topology.Site, bucket Bucket) (bool, error) {
+	var reads errgroup.Group
+	var hasRecords atomic.Bool
+	reads.SetLimit(maxConcurrentCommands)
+	for id := range topology.ShardID(g.shardCount) {
+		reads.Go(func() error {
+			found, err := g.router.HasBucketRecords(ctx, shardrpc.Address{Cluster: cluster, Shard: id}, bucket.ID)
+			if found {
+				hasRecords.Store(true)
+			}
+			return err
+		})
+	}
+	err := reads.Wait()
+	return hasRecords.Load(), convertError(err)
 }
 
 // KeyImport collects the versions of one key, and stores them atomically.

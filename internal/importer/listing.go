@@ -3,11 +3,15 @@ package importer
 import (
 	"context"
 	"encoding/xml"
+	"errors"
 	"fmt"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/minio/minio-go/v7"
 
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard"
@@ -19,6 +23,9 @@ const (
 	keyPageLength = 8
 	nullVersionID = "null"
 )
+
+// invalidNameCodes are MinIO's errors for a name that it cannot store, such as "a//b" or "../a". It refuses them as prefixes too.
+var invalidNameCodes = []string{"XMinioInvalidObjectName", "XMinioInvalidResourceName"}
 
 // sourceKey is one key of the source's listing.
 type sourceKey struct {
@@ -145,7 +152,9 @@ func (s *source) findKey(ctx context.Context, name string) (sourceKey, error) {
 	// A key precedes all others that have it as their prefix.
 	for list := s.openListing(name, "", keyPageLength); !list.isAtEnd && (list.partial.Name == "" || list.partial.Name == name); {
 		keys, err := list.readKeys(ctx)
-		if err != nil {
+		if refusal, _ := errors.AsType[minio.ErrorResponse](err); slices.Contains(invalidNameCodes, refusal.Code) {
+			break
+		} else if err != nil {
 			return sourceKey{}, err
 		}
 		if len(keys) > 0 && keys[0].Name == name {

@@ -3,6 +3,7 @@ package importer
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/gateway"
@@ -18,6 +19,8 @@ const (
 	MethodOpen                           // OpenRequest -> nothing
 	MethodReport                         // ReportRequest -> ReportPage
 )
+
+const standbyReadTimeout = 3 * time.Second
 
 // batchRequest is the input of methodReconcileKeys, whose output is a control.ImportCounts.
 type batchRequest struct {
@@ -77,13 +80,26 @@ func (s *Service) handleOpen(ctx context.Context, _ topology.NodeID, request Ope
 }
 
 // checkUnused refuses a bucket in which users may already have deleted keys, because those deletes have left no trace.
+// It also refuses one with tombstones, because the import would skip their keys although nobody has deleted the source's objects.
 func (s *Service) checkUnused(ctx context.Context, configuration *control.Configuration, bucket gateway.Bucket) error {
 	if configuration.IsBucketUndrained(bucket.GetReference()) {
 		return gateway.ErrUndrained
 	}
 	page, err := s.options.Gateway.ListVersions(ctx, bucket, gateway.ListQuery{Limit: 1})
-	if err == nil && len(page.Objects) > 0 {
+	if err != nil {
+		return err
+	} else if len(page.Objects) > 0 {
 		return fmt.Errorf("bucket %q is not empty; an import must be opened before users write to the bucket", bucket.Name)
+	}
+	primary := configuration.GetPrimary()
+	hasTombstones, err := s.options.Gateway.HasRecords(ctx, primary, bucket)
+	if err == nil && !hasTombstones { // The standby collects by itself. Its outage does not prevent an import.
+		ctx, cancel := context.WithTimeout(ctx, standbyReadTimeout)
+		defer cancel()
+		hasTombstones, _ = s.options.Gateway.HasRecords(ctx, primary.GetPeer(), bucket)
+	}
+	if hasTombstones {
+		return fmt.Errorf("bucket %q has tombstones of earlier deletes, whose keys an import would skip; use a new bucket", bucket.Name)
 	}
 	return err
 }

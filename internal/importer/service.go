@@ -135,7 +135,7 @@ func (s *Service) importRequestedKey(ctx context.Context, bucket gateway.Bucket,
 	defer cancel()
 	select {
 	case <-ctx.Done():
-		return false, fmt.Errorf("%w: the key is being imported", gateway.ErrUnavailable)
+		return false, fmt.Errorf("%w: its import is still running", gateway.ErrUnavailable)
 	case result := <-results:
 		switch err := result.Err; {
 		case err == nil:
@@ -145,7 +145,7 @@ func (s *Service) importRequestedKey(ctx context.Context, bucket gateway.Bucket,
 		case errors.Is(err, gateway.ErrOverloaded):
 			return false, gateway.ErrOverloaded
 		}
-		return false, fmt.Errorf("%w: the key has not been imported", gateway.ErrUnavailable)
+		return false, gateway.ErrUnavailable
 	}
 }
 

@@ -127,6 +127,10 @@ func (r *request) hideMissingKey(bucket gateway.Bucket, needed access, err error
 	if errors.Is(err, gateway.ErrNoSuchKey) && !r.mayListKey(bucket, needed.key) {
 		return r.denyRead(bucket, needed)
 	}
+	// Only the missing record could grant this access, and a key that the source lacks is denied too.
+	if errors.Is(err, gateway.ErrNotImported) && !r.isAllowed(bucket, needed) && !r.mayListKey(bucket, needed.key) {
+		return r.denyRead(bucket, needed)
+	}
 	if errors.Is(err, gateway.ErrStrictUnsettled) && !r.mayListKey(bucket, needed.key) {
 		r.hidesPulls = true
 	}

@@ -40,6 +40,22 @@ func (s *Shard) ReadImportState(key object.Key, listsVersions bool) (ImportState
 	return source.readImportState(key, listsVersions)
 }
 
+// HasBucketRecords reports whether the shard has a version, a tombstone or a purge of bucket.
+func (s *Shard) HasBucketRecords(bucket object.BucketID) (bool, error) {
+	source, release, err := s.openSnapshot()
+	if err != nil {
+		return false, err
+	}
+	defer release()
+	key := object.Key{Bucket: bucket}
+	for _, namespaced := range []object.Key{key, key.MakeVersionPrefix(), key.MakePrefixKey()} {
+		if found, err := source.mayHaveRecords(namespaced.Bucket); err != nil || found {
+			return found, err
+		}
+	}
+	return false, nil
+}
+
 func (v view) readImportState(key object.Key, listsVersions bool) (state ImportState, err error) {
 	purge, err := v.findPrefixVersion(key)
 	if err != nil {

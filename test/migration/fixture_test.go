@@ -52,6 +52,7 @@ type fixture struct {
 	keyPath          string
 	// isListingBlocked throttles the listings of the whole bucket, so that only requests import keys.
 	isListingBlocked atomic.Bool
+	isSourceDown     atomic.Bool
 	failingKey       atomic.Pointer[string] // Its downloads get 500.
 	requestCount     atomic.Int64
 }
@@ -88,8 +89,10 @@ func (f *fixture) startProxy(target string) string {
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		query, count, failingKey := request.URL.Query(), f.requestCount.Add(1), f.failingKey.Load()
 		switch {
-		case count%53 == 0, f.isListingBlocked.Load() && query.Get("prefix") == "" && query.Get("max-keys") == "1000":
+		case count%53 == 0, f.isSourceDown.Load(), f.isListingBlocked.Load() && query.Get("prefix") == "" && query.Get("max-keys") == "1000":
 			writer.WriteHeader(http.StatusServiceUnavailable)
+		case strings.Contains(query.Get("prefix"), "//"): // As MinIO does.
+			http.Error(writer, "<Error><Code>XMinioInvalidObjectName</Code></Error>", http.StatusBadRequest)
 		case count%101 == 0:
 			panic(http.ErrAbortHandler)
 		case failingKey != nil && strings.HasSuffix(request.URL.Path, "/"+*failingKey):

@@ -93,6 +93,7 @@ func NewServer(options ServerOptions) *Server {
 	s.HandleRead(methodAwaitShipping, s.handleAwaitShipping)
 	s.handleRead(methodReadUpload, s.bulkWorkers, s.handleReadUpload)
 	s.handleRead(methodReadImportState, s.bulkWorkers, handleReadImportState)
+	s.handleRead(methodHasBucketRecords, s.bulkWorkers, handleHasBucketRecords)
 	s.handleIfServing(methodProposeImport, s.handleProposeImport)
 	s.handleRead(methodReadChunk, s.bulkWorkers, handleReadChunk)
 	s.transport.Handle(methodList, s.handleList)

@@ -19,6 +19,11 @@ const (
 	baseSampleCount = 16
 	// baseLifetime is the time without a round trip near the base after which the link returns to minWindow, in case its route has changed.
 	baseLifetime = time.Minute
+	// The other direction's queue counts against the window up to the base divided by returnDelayDivisor. So two full directions
+	// together queue about as long as one alone, and neither starves the other (journal/two-way-link.md).
+	returnDelayDivisor = 3
+	// returnDelayGain averages that queue over half a window. With a slower average, the two directions oscillate.
+	returnDelayGain = 2
 )
 
 // Resource hands out credits for the bytes in flight to a disk, a peer or the other cluster. Their
@@ -35,6 +40,7 @@ type Resource struct {
 	inFlight      []*operation // Oldest first.
 	inFlightBytes int64
 	baseRoundTrip time.Duration // Without a queue; zero until the first operation.
+	returnDelay   time.Duration // The mean of recent receipts; zero except for a Link.
 	// baseSamples holds the round trips of pieces at minWindow.
 	baseSamples     []time.Duration
 	baseConfirmedAt time.Time
@@ -106,7 +112,10 @@ func (r *Resource) acquireCredit(ctx context.Context, requested operation) (Cred
 }
 
 // Release returns the credit. The time since Acquire counts as a round trip unless err is set.
-func (c Credit) Release(err error) {
+func (c Credit) Release(err error) { c.release(0, err) }
+
+// release is Release for an operation whose receipt has waited returnDelay behind the other direction's bytes.
+func (c Credit) release(returnDelay time.Duration, err error) {
 	r := c.resource
 	if r == nil {
 		return
@@ -118,11 +127,14 @@ func (c Credit) Release(err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if err == nil {
-		r.updateBaseLocked(roundTrip, c)
+		share := float64(c.operation.byteCount) / float64(r.inFlightBytes)
+		r.returnDelay += time.Duration(min(returnDelayGain*share, 1) * float64(returnDelay-r.returnDelay))
+		r.updateBaseLocked(roundTrip-returnDelay, c)
+		roundTrip += min(r.returnDelay, r.baseRoundTrip/returnDelayDivisor) - returnDelay
 		if r.filterRoundTrip != nil {
 			roundTrip = r.filterRoundTrip(roundTrip, c.operation.byteCount)
 		}
-		r.resizeWindowLocked(roundTrip, float64(c.operation.byteCount)/float64(r.inFlightBytes))
+		r.resizeWindowLocked(roundTrip, share)
 		if c.operation.isDivisible && time.Since(r.baseConfirmedAt) > baseLifetime {
 			r.window = minWindow
 		}
@@ -145,8 +157,10 @@ func (c Credit) Cancel() { c.Release(context.Canceled) }
 
 // hasCreditLocked leaves out the oldest operation. However large that is, the
 // bytes behind it must keep the resource busy while its credit travels back.
+// The window is extended by the bytes whose receipts wait in the other direction's queue, to at most twice its size.
 func (r *Resource) hasCreditLocked() bool {
-	return len(r.inFlight) == 0 || float64(r.inFlightBytes-r.inFlight[0].byteCount) < r.window
+	limit := min(r.window*(1+min(float64(r.returnDelay)/float64(r.baseRoundTrip+1), 1)), maxWindow)
+	return len(r.inFlight) == 0 || float64(r.inFlightBytes-r.inFlight[0].byteCount) < limit
 }
 
 // beginOperationLocked spreads a window over half a round trip, so that it is no burst.

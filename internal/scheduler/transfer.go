@@ -15,7 +15,7 @@ type Transfer struct {
 	resource *Resource
 	class    Class
 	first    Credit
-	releases []func(error) // Of each piece admitted.
+	releases []func(time.Duration, error) // Of each piece admitted.
 }
 
 // BeginTransfer is Acquire for the first piece of a message of about byteCount bytes. The caller must close the result.
@@ -29,7 +29,8 @@ func (r *Resource) BeginTransfer(ctx context.Context, byteCount int64) (*Transfe
 
 // AdmitPiece waits until the next size of remainingSize bytes may be sent. They have the class in which the transfer began, and
 // precede its messages that have not begun. release is Credit.Release for them, and may be called from any goroutine.
-func (t *Transfer) AdmitPiece(ctx context.Context, remainingSize int) (size int, release func(error), err error) {
+// returnDelay is the time that the receipt has waited in queues, or zero if that is unknown.
+func (t *Transfer) AdmitPiece(ctx context.Context, remainingSize int) (size int, release func(returnDelay time.Duration, err error), err error) {
 	credit := t.first
 	if len(t.releases) == 0 {
 		credit.start = time.Now() // The caller has read the message since BeginTransfer.
@@ -37,7 +38,7 @@ func (t *Transfer) AdmitPiece(ctx context.Context, remainingSize int) (size int,
 		return 0, nil, err
 	}
 	var once sync.Once
-	release = func(err error) { once.Do(func() { credit.Release(err) }) }
+	release = func(returnDelay time.Duration, err error) { once.Do(func() { credit.release(returnDelay, err) }) }
 	t.releases = append(t.releases, release)
 	if credit.operation == nil {
 		return remainingSize, release, nil
@@ -52,7 +53,7 @@ func (t *Transfer) Close() {
 		t.first = Credit{}
 	}
 	for _, release := range t.releases {
-		release(context.Canceled)
+		release(0, context.Canceled)
 	}
 }
 

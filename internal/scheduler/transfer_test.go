@@ -43,8 +43,9 @@ func (l *duplexLink) sendPieces(ctx context.Context, transfer *Transfer, directi
 		delay := l.queueBytes(direction, pieceSize)
 		l.receipts.Go(func() {
 			time.Sleep(delay)
-			time.Sleep(l.queueBytes(1-direction, 0))
-			release(nil)
+			returnTime := l.queueBytes(1-direction, 0)
+			time.Sleep(returnTime)
+			release(max(returnTime-l.roundTrip/2, 0), nil)
 		})
 	}
 }
@@ -92,7 +93,7 @@ func TestClosingATransferReturnsEachCreditOnce(t *testing.T) {
 	for pieceCount := range 3 {
 		ctx, resource := WithClass(t.Context(), ClassDrain), New().NewResource()
 		transfer, _ := resource.BeginTransfer(ctx, 1<<20)
-		release := func(error) {}
+		release := func(time.Duration, error) {}
 		for range pieceCount {
 			_, release, _ = transfer.AdmitPiece(ctx, 1<<20)
 		}
@@ -101,7 +102,7 @@ func TestClosingATransferReturnsEachCreditOnce(t *testing.T) {
 		if resource.inFlightBytes != 0 {
 			t.Errorf("%d bytes are in flight after %d pieces and Close, expected 0", resource.inFlightBytes, pieceCount)
 		}
-		release(nil) // A second release of a credit would panic.
+		release(0, nil) // A second release of a credit would panic.
 	}
 }
 
@@ -142,7 +143,7 @@ func TestWindowGrowsWhenReceiptsArriveInBursts(t *testing.T) {
 				receipt := time.After(time.Until(burstAt))
 				receipts.Go(func() {
 					<-receipt
-					release(nil)
+					release(0, nil)
 				})
 			}
 		}
@@ -187,4 +188,37 @@ func TestTransfersFillALinkAfterItsBaseHasExpired(t *testing.T) {
 			t.Errorf("the link carried %.0f bytes a second, expected 95%% of %.0f", rate, link.bytesPerSecond)
 		}
 	})
+}
+
+// With a shared budget for both queues, the direction that starts later gets a fraction of its rate.
+func TestTransfersFillBothDirectionsOfALink(t *testing.T) {
+	for roundTrip, minUtilization := range map[time.Duration]float64{40 * time.Millisecond: 0.95, 150 * time.Millisecond: 0.8} {
+		synctest.Test(t, func(t *testing.T) {
+			const duration = 30 * time.Second
+			link := duplexLink{simulatedLink: simulatedLink{bytesPerSecond: 10e6, roundTrip: roundTrip}}
+			ctx, links := WithClass(t.Context(), ClassDrain), [2]*Resource{}
+			for direction := range links {
+				links[direction] = New().NewLink(func(time.Duration) {}).resource
+				link.sendMessage(ctx, links[direction], direction, 100)
+			}
+			link.receipts.Wait()
+			var senders sync.WaitGroup
+			for direction, resource := range links {
+				senders.Go(func() {
+					random := rand.New(rand.NewPCG(1, uint64(direction)))
+					time.Sleep(time.Duration(direction) * 2 * time.Second)
+					for start := time.Now(); time.Since(start) < duration; {
+						link.sendMessage(ctx, resource, direction, min(int(60_000*math.Exp(1.1*random.NormFloat64())), 1<<20))
+					}
+				})
+			}
+			senders.Wait()
+			link.receipts.Wait()
+			rate := float64(min(link.sentBytes[0], link.sentBytes[1])) / duration.Seconds()
+			if rate < minUtilization*link.bytesPerSecond || link.maxDelay > 2*roundTrip {
+				t.Errorf("at a round trip of %v, one direction carried %.0f bytes a second, with a queue of up to %v, expected %.2f of %.0f and at most two round trips",
+					roundTrip, rate, link.maxDelay, minUtilization, link.bytesPerSecond)
+			}
+		})
+	}
 }

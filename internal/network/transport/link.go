@@ -27,8 +27,9 @@ type peer struct {
 
 func newPeer(t *Transport, node topology.Node) *peer {
 	p := &peer{node: node}
+	returnDelays := new(returnDelayMeter)
 	for lane := range laneCount {
-		p.links[lane] = link{transport: t, node: node, lane: lane}
+		p.links[lane] = link{transport: t, node: node, lane: lane, returnDelays: returnDelays}
 	}
 	return p
 }
@@ -51,6 +52,8 @@ type link struct {
 	transport *Transport
 	node      topology.Node
 	lane      Lane
+	// returnDelays is shared by the lanes of the peer, because a lane's first piece may already meet a queue.
+	returnDelays *returnDelayMeter
 
 	mutex       sync.Mutex
 	connection  *connection // Dialing or established; nil between attempts.

@@ -30,7 +30,8 @@ const (
 type Pacer interface {
 	// AdmitPiece waits until the next size of remainingSize bytes may be sent. onReceipt is called
 	// once the peer has read them, or with the error that prevents this. It must not block.
-	AdmitPiece(ctx context.Context, remainingSize int) (size int, onReceipt func(error), err error)
+	// returnDelay is the time that the receipt has waited in the queues of the other direction.
+	AdmitPiece(ctx context.Context, remainingSize int) (size int, onReceipt func(returnDelay time.Duration, err error), err error)
 }
 
 // CallPaced is CallAsync to another node, in the pieces that pacer admits. It returns when all are queued, or when ctx ends.
@@ -67,9 +68,12 @@ func (c *connection) sendPieces(ctx context.Context, id []byte, pacer Pacer, dea
 		if err != nil {
 			return newNotSentError(err)
 		}
-		receipt := pendingCall{done: func(_ []byte, err error) { onReceipt(err) }, deadline: deadline}
+		sentAt := c.transport.readClock()
+		receipt := pendingCall{deadline: deadline, done: func(reply []byte, err error) {
+			onReceipt(c.transport.measureReturnDelay(c.link.returnDelays, sentAt, reply), err)
+		}}
 		if _, err := c.sendRequest(methodPiece, receipt, append(sliceParts(parts, offset, offset+pieceSize), id)); err != nil {
-			onReceipt(err)
+			onReceipt(0, err)
 			return err
 		}
 		offset += pieceSize
@@ -102,7 +106,7 @@ func receivePiece(request *Request) {
 		return
 	}
 	c.receivedPieces[id] = append(c.receivedPieces[id], piece)
-	request.Reply()
+	request.Reply(c.transport.encodeReceipt())
 }
 
 func getPieceMemory(pieces ...[]byte) (size int64) {

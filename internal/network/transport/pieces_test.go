@@ -16,10 +16,10 @@ type lockstepPacer struct {
 	receipts  chan error
 }
 
-func (p lockstepPacer) AdmitPiece(ctx context.Context, remainingSize int) (int, func(error), error) {
+func (p lockstepPacer) AdmitPiece(ctx context.Context, remainingSize int) (int, func(time.Duration, error), error) {
 	select {
 	case err := <-p.receipts:
-		return min(p.pieceSize, remainingSize), func(err error) { p.receipts <- err }, err
+		return min(p.pieceSize, remainingSize), func(_ time.Duration, err error) { p.receipts <- err }, err
 	case <-ctx.Done():
 		return 0, nil, ctx.Err()
 	}

@@ -16,6 +16,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/network/pki"
 	"github.com/epochstore/epochstore/internal/network/rawsocket"
@@ -95,6 +96,8 @@ type Transport struct {
 	buffers  bufferPool
 	local    callTable // Calls to Options.Self.
 
+	startTime time.Time // The origin of readClock.
+
 	unsentReplyBytes atomic.Int64 // The sum over all connections.
 	pieceMemory      atomic.Int64 // The sum over all connections.
 
@@ -130,7 +133,7 @@ func New(options Options) (*Transport, error) {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
-	t := &Transport{options: options, connections: map[*connection]struct{}{}}
+	t := &Transport{options: options, startTime: time.Now(), connections: map[*connection]struct{}{}}
 	t.context, t.cancel = context.WithCancel(context.Background())
 	t.peers.Store(&map[topology.NodeID]*peer{})
 	t.handlers.Store(&map[Method]registration{})

@@ -270,6 +270,6 @@ func (s *Service) admitPiece(ctx context.Context, path *nodePath, byteCount int)
 	if err != nil {
 		return nil, err
 	}
-	_, release, err = transfer.AdmitPiece(ctx, byteCount) // A piece of a fragment is too small to be divided.
-	return release, err
+	_, onReceipt, err := transfer.AdmitPiece(ctx, byteCount) // A piece of a fragment is too small to be divided.
+	return func(err error) { onReceipt(0, err) }, err
 }

@@ -49,6 +49,7 @@ time, so its names and figures may be out of date. The [manual](../README.md#doc
 | [drain-rate](drain-rate.md) | What limited the drain, found by switching settings during a run |
 | [drain-order](drain-order.md) | Corrections first, and the first seconds of a drain |
 | [first-seconds](first-seconds.md) | The stale window, the order of replays, and the deadline of corrections |
+| [two-way-link](two-way-link.md) | Filling a capped link while the other direction is busy, and during the corrections |
 | [rate-cliffs](rate-cliffs.md) | Backlogs that shipped slower than steady replication |
 | [slow-nodes](slow-nodes.md) | Detecting a slow node, and moving its work |
 | [elastic-share](elastic-share.md) | Why users suffered on one machine, and background work that follows their latency |

@@ -46,10 +46,11 @@ func (s *Scheduler) NewLink(observeRoundTrip func(time.Duration)) *Link {
 }
 
 // filterRoundTripLocked returns the round trip that the window follows after a piece of byteCount bytes.
-func (l *Link) filterRoundTripLocked(roundTrip time.Duration, byteCount int64) time.Duration {
+func (l *Link) filterRoundTripLocked(roundTrip, returnDelay time.Duration, byteCount int64) time.Duration {
 	if byteCount >= minWindow/2 {
 		l.observeRoundTrip(roundTrip)
 	}
+	roundTrip += min(l.resource.returnDelay, l.resource.baseRoundTrip/returnDelayDivisor) - returnDelay
 	return l.recentMinimum.AddSample(roundTrip, filteredRoundTripCount*l.resource.baseRoundTrip)
 }
 

@@ -44,7 +44,7 @@ type Resource struct {
 	// baseSamples holds the round trips of pieces at minWindow.
 	baseSamples     []time.Duration
 	baseConfirmedAt time.Time
-	filterRoundTrip func(roundTrip time.Duration, byteCount int64) time.Duration // Set for a Link.
+	filterRoundTrip func(roundTrip, returnDelay time.Duration, byteCount int64) time.Duration // Set for a Link.
 }
 
 // Credit is the permission for one operation on a Resource.
@@ -130,9 +130,8 @@ func (c Credit) release(returnDelay time.Duration, err error) {
 		share := float64(c.operation.byteCount) / float64(r.inFlightBytes)
 		r.returnDelay += time.Duration(min(returnDelayGain*share, 1) * float64(returnDelay-r.returnDelay))
 		r.updateBaseLocked(roundTrip-returnDelay, c)
-		roundTrip += min(r.returnDelay, r.baseRoundTrip/returnDelayDivisor) - returnDelay
 		if r.filterRoundTrip != nil {
-			roundTrip = r.filterRoundTrip(roundTrip, c.operation.byteCount)
+			roundTrip = r.filterRoundTrip(roundTrip, returnDelay, c.operation.byteCount)
 		}
 		r.resizeWindowLocked(roundTrip, share)
 		if c.operation.isDivisible && time.Since(r.baseConfirmedAt) > baseLifetime {

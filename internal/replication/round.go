@@ -183,12 +183,6 @@ func (w *worker) sendPass(ctx context.Context, r *round, current pass, from uint
 			readEpoch, reader = epoch, w.Shard.NewDirtyReader(from, r.to, isBodyAttached)
 			defer reader.Close()
 			reader.Filter = r.makeFilter(current, func(entry *shard.DirtyEntry) { batch.skipped = append(batch.skipped, entry) })
-			if selectsEntry := reader.Filter.SelectsEntry; current == passRecords && w.options.GetConfiguration().GetPrimary() != w.cluster {
-				reader.Filter.SelectsEntry = func(entry *shard.DirtyEntry) bool {
-					w.queueEarlyBody(entry)
-					return selectsEntry(entry)
-				}
-			}
 		}
 		batch = &offerBatch{pass: current, isSteady: r.isSteady, readEpoch: readEpoch, answered: make(chan struct{})}
 		if class == scheduler.ClassRepair {

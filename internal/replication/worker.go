@@ -43,7 +43,6 @@ type worker struct {
 	roundWake                chan struct{}                        // Signaled while a write awaits the peer.
 	deferredWake             [shard.PriorityCount]chan struct{}   // Signaled when entries may have been deferred.
 	promotions               [shard.PriorityCount]chan object.Key // Records whose bodies a pull or another record waits for.
-	earlyBodies              chan object.Key                      // See queueEarlyBody.
 	puller                   atomic.Pointer[puller]               // Nil unless the peer has an undrained epoch.
 
 	unitReadLocks [unitReadLockCount]chan struct{}
@@ -75,7 +74,6 @@ func (s *Service) newWorker(leader *maintenance.Leader) *worker {
 		peerProbe:        make(chan struct{}, 1),
 		deferredWake:     [...]chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1)},
 		promotions:       [...]chan object.Key{make(chan object.Key, maxQueuedPromotions), make(chan object.Key, maxQueuedPromotions)},
-		earlyBodies:      make(chan object.Key, maxQueuedEarlyBodies),
 		prefetchLock:     make(chan struct{}, 1),
 		slowMergeLock:    make(chan struct{}, 1),
 		unitThrottles:    unitThrottleTable{throttles: map[object.Key]*unitThrottle{}},
@@ -98,7 +96,6 @@ func (w *worker) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { w.runOfferPipeline(ctx) })
-	tasks.Go(func() { w.runEarlyBodies(ctx) })
 	for priority := range shard.Priority(shard.PriorityCount) {
 		tasks.Go(func() { w.runPromotions(ctx, priority) })
 		tasks.Go(func() { w.runContentPipeline(ctx, priority) })

@@ -21,6 +21,8 @@ The light user's writes have a median of about 2 ms and a p99 of 3 to 15 ms with
 
 ## Results
 
+These precede the fixes of [overload9-01](bug-overload9-01.md) and [overload9-02](bug-overload9-02.md).
+
 On a quiet machine, with five cores for the nodes, alternating. Ranges are of three runs, and of six before the change. Photos ran on the busy machine, twice each, once with a ratio of 5.
 Failures are the light user's, of about 2,400 requests. Latencies are of its writes, in ms.
 

@@ -98,7 +98,7 @@ func (a *admission) runRequest(ctx context.Context, bucket Bucket, cost int64, s
 	if bucket.isAdmitted {
 		return send(bucket)
 	}
-	request, isAdmitted := a.requests.beginRequest(ctx, bucket.User, cost)
+	request, isAdmitted := a.requests.beginRequest(ctx, bucket.User, cost, bucket.isListing)
 	if bucket.isAdmitted = isAdmitted; !isAdmitted {
 		return a.refuseRequest()
 	}

@@ -42,6 +42,7 @@ type Bucket struct {
 
 	revision         uint64
 	isAdmitted       bool // See admission.runRequest.
+	isListing        bool // See requestQueue.beginRequest.
 	isDeleted        bool // See ResolveOperatorBucket.
 	namesNullVersion bool // The write being committed has versionId=null, which matters if versioning begins meanwhile.
 }

@@ -59,7 +59,7 @@ func (g *Gateway) waitForChanges(ctx context.Context, bucket Bucket, cursor *fee
 
 func (g *Gateway) readChangesOnce(ctx context.Context, bucket Bucket, request feedrpc.Request) (result *feedrpc.Result, err error) {
 	var refusal error
-	err = g.runCostlyRead(ctx, bucket, minListingCost, func(scope readScope) (readEvidence, error) {
+	err = g.runListing(ctx, bucket, minListingCost, func(scope readScope) (readEvidence, error) {
 		reader := feedrpc.Reader{Router: g.router, Configuration: scope.configuration, Cluster: scope.cluster, Bucket: bucket.Bucket}
 		evidence := readEvidence{settledEpoch: scope.configuration.Epoch} // An event describes a change, not the present state.
 		if request.IsInventory() {

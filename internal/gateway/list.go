@@ -53,7 +53,7 @@ func (g *Gateway) listEntries(ctx context.Context, bucket Bucket, query ListQuer
 	if query.Limit <= 0 { // S3 never calls an empty page truncated.
 		return page, g.ConfirmBucket(ctx, bucket)
 	}
-	err = g.runCostlyRead(ctx, bucket, computeListingCost(query.Limit), func(read readScope) (readEvidence, error) {
+	err = g.runListing(ctx, bucket, computeListingCost(query.Limit), func(read readScope) (readEvidence, error) {
 		page, err = g.router.List(ctx, read.cluster, shardrpc.ListQuery{
 			Bucket:    bucket.ID,
 			IsUploads: isUploads,

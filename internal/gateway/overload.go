@@ -13,9 +13,7 @@ const (
 	// these bounds. At its peak rate, the upper one is a queue of about 200 ms.
 	minSustainedCost, maxSustainedCost = 256, 2048
 	maxQueueDelay                      = time.Second
-	// maxSharedQueueDelay replaces it while other users wait in the same queues.
-	maxSharedQueueDelay = 250 * time.Millisecond
-	rateInterval        = 250 * time.Millisecond
+	rateInterval                       = 250 * time.Millisecond
 	// burstTimeout is how long that limit may be exceeded. It lets a node absorb
 	// an election or a switchover, and then work off the queue.
 	burstTimeout = 1500 * time.Millisecond
@@ -31,9 +29,9 @@ type overloadDetector struct {
 	// isExceeded is set while the demand of several users is too high. Clients that wait for one batch of replies send nothing meanwhile, which is no recovery.
 	isExceeded bool
 
-	sustainedLimit, sharedThreshold int64
-	intervalStartedAt               time.Time
-	completedAtLastStart            int64
+	sustainedLimit       int64
+	intervalStartedAt    time.Time
+	completedAtLastStart int64
 }
 
 // observeDemand updates isOverloaded and sustainedLimit. completedCost is cumulative.
@@ -45,22 +43,17 @@ func (d *overloadDetector) observeDemand(now time.Time, demand, completedCost in
 		if elapsed < burstTimeout {
 			rate = float64(cost) / elapsed.Seconds()
 		}
-		computeLimit := func(delay time.Duration) int64 {
-			return int64(min(max(rate*delay.Seconds(), minSustainedCost), maxSustainedCost))
-		}
-		d.sustainedLimit, d.sharedThreshold = computeLimit(maxQueueDelay), computeLimit(maxSharedQueueDelay)
+		d.sustainedLimit = int64(min(max(rate*maxQueueDelay.Seconds(), minSustainedCost), maxSustainedCost))
 		d.intervalStartedAt, d.completedAtLastStart = now, completedCost
 	}
 	if now.Sub(d.lastExcessAt) > recoveryPeriod && !hasWaiters && !d.isExceeded {
 		d.burstStartedAt, d.isOverloaded = now, false
 	}
-	threshold := d.sustainedLimit
-	if isShared {
-		threshold = d.sharedThreshold
-	}
-	if d.isExceeded = isShared && demand >= threshold; hasWaiters || demand >= threshold {
+	if d.isExceeded = isShared && demand >= d.sustainedLimit; hasWaiters || demand >= d.sustainedLimit {
 		d.lastExcessAt = now
-		d.isOverloaded = d.isOverloaded || hasWaiters || now.Sub(d.burstStartedAt) > burstTimeout
+		// An older limit was measured before a stall.
+		isLimitCurrent := now.Sub(d.intervalStartedAt) < rateInterval
+		d.isOverloaded = d.isOverloaded || hasWaiters || isLimitCurrent && now.Sub(d.burstStartedAt) > burstTimeout
 	}
 }
 
@@ -137,7 +130,7 @@ func (w *latencyWindow) getMeanLatency() float64 {
 
 // finishProbe takes the lower of two probes, because one can meet a garbage collection or a stalled disk.
 func (w *latencyWindow) finishProbe() {
-	previous, previousTarget := w.probedLatency, w.targetLatency
+	previous, previousTarget := w.probedLatency, cmp.Or(w.targetLatency, maxQueueDelay)
 	if w.isProbing, w.probedLatency = false, 0; w.sampleCount > 0 {
 		w.probedLatency = time.Duration(w.getMeanLatency())
 	}
@@ -147,8 +140,8 @@ func (w *latencyWindow) finishProbe() {
 	}
 }
 
-// updateLimit returns the cost that may be in flight. The window stays within maxLimit.
-func (w *latencyWindow) updateLimit(now, wallClock time.Time, pendingCost, completedCost, maxLimit int64) int64 {
+// updateLimit returns the cost that may be in flight. The window starts from sustainedLimit, which does not bound it: each probe lowers that limit.
+func (w *latencyWindow) updateLimit(now, wallClock time.Time, pendingCost, completedCost, sustainedLimit int64) int64 {
 	elapsed, probeIndex := now.Sub(w.intervalStartedAt), wallClock.UnixNano()/int64(probeInterval)
 	w.observeRate(now, completedCost)
 	excessRatio, drainTimeout := w.getMeanLatency()/float64(w.targetLatency), initialDrainTimeout
@@ -166,6 +159,7 @@ func (w *latencyWindow) updateLimit(now, wallClock time.Time, pendingCost, compl
 		w.isRefilling = true
 	case probeIndex != w.probeIndex:
 		w.isProbing, w.probeIndex, w.stalledCost = true, probeIndex, 0
+		w.size = cmp.Or(w.size, float64(sustainedLimit)) // finishProbe scales it from maxQueueDelay to the target.
 	case elapsed < minAdjustmentInterval || float64(elapsed) < 2*w.getMeanLatency():
 		return int64(w.size)
 	case w.isRefilling: // These samples met the empty queues of the probe.
@@ -178,7 +172,7 @@ func (w *latencyWindow) updateLimit(now, wallClock time.Time, pendingCost, compl
 	default: // The added unit lets the windows of all gateways converge to one size.
 		w.size = w.size*min(max(math.Sqrt(1/excessRatio), 0.8), 2) + 1
 	}
-	w.size = min(max(w.size, minWindow), float64(maxLimit))
+	w.size = min(max(w.size, minWindow), maxSustainedCost)
 	if w.intervalStartedAt, w.sampleCount, w.logLatencySum = now, 0, 0; w.isProbing {
 		return minWindow
 	}

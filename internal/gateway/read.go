@@ -270,11 +270,12 @@ type readEvidence struct {
 
 // runRead admits one read of bucket and validates its result. Every read of a shard passes through it, so none escapes the rules of a strict bucket.
 func (g *Gateway) runRead(ctx context.Context, bucket Bucket, read func(readScope) (readEvidence, error)) error {
-	return g.runCostlyRead(ctx, bucket, smallRequestCost, read)
+	return g.admission.runRequest(ctx, bucket, smallRequestCost, func(bucket Bucket) error { return g.runAdmittedRead(ctx, bucket, read) })
 }
 
-// runCostlyRead is runRead for a read of many rows.
-func (g *Gateway) runCostlyRead(ctx context.Context, bucket Bucket, cost int64, read func(readScope) (readEvidence, error)) error {
+// runListing is runRead for a read of many rows.
+func (g *Gateway) runListing(ctx context.Context, bucket Bucket, cost int64, read func(readScope) (readEvidence, error)) error {
+	bucket.isListing = true
 	return g.admission.runRequest(ctx, bucket, cost, func(bucket Bucket) error { return g.runAdmittedRead(ctx, bucket, read) })
 }
 

@@ -16,6 +16,7 @@ const (
 	// The unit of cost is one small read or write. A listing asks every node.
 	smallRequestCost, minListingCost = 1, 4
 	bytesPerCost, rowsPerCost        = 16 << 10, 128
+	listingAccountSuffix             = "/listings"
 
 	// maxWaitingRequests and the requests in flight leave connections for other users.
 	maxWaitingRequests = 4096
@@ -67,8 +68,9 @@ func newRequestQueue(users *userTracker, now func() time.Time) *requestQueue {
 
 // YieldIfBusy makes a request of a busy node wait for the processor here, where it counts toward
 // the demand, and not in the run queue or a socket, where it would not. Call it before any other work.
+// This wait has no timeout, so the excess of an overloaded node goes on to beginRequest instead.
 func (g *Gateway) YieldIfBusy() {
-	if q := g.admission.requests; q.pendingCost.Load()+q.throttledCount.Load() >= minSustainedCost && !q.isContended() {
+	if q := g.admission.requests; q.pendingCost.Load()+q.throttledCount.Load() >= minSustainedCost && !q.isOverloaded.Load() {
 		q.throttledCount.Add(1)
 		defer q.throttledCount.Add(-1)
 		q.throttle.YieldProcessor()
@@ -88,23 +90,28 @@ func (g *Gateway) DelayRefusal(ctx context.Context) {
 	}
 }
 
-// computeWriteCost returns zero for a large body of the cluster's only user. The budget
-// for uploads bounds those, and that user's small requests must not wait behind them.
+// computeWriteCost returns zero for a large body unless the latencyWindow applies. The budget for
+// uploads bounds those, and a few that await a slow or unavailable shard must not count as overload.
 func (q *requestQueue) computeWriteCost(inlineSize int) int64 {
-	if inlineSize > object.MaxSmallBodySize && !q.users.isShared() {
+	if inlineSize > object.MaxSmallBodySize && !q.isContended() {
 		return 0
 	}
 	return smallRequestCost + int64(inlineSize/bytesPerCost)
 }
 
 // beginRequest waits for the turn of user. If it reports true, the caller calls endRequest.
-func (q *requestQueue) beginRequest(ctx context.Context, user object.UserID, cost int64) (request admittedRequest, isAdmitted bool) {
+// A user's listings have their own account, so that its reads and writes neither wait behind them nor are refused with them.
+func (q *requestQueue) beginRequest(ctx context.Context, user object.UserID, cost int64, isListing bool) (request admittedRequest, isAdmitted bool) {
 	q.users.recordUser(user)
 	if q.isOverloaded.Load() || q.isExceeded.Load() || q.getDemand() >= minSustainedCost || cost == 0 && q.pendingCount.Load() >= minUploadCount {
 		q.users.queryPeers(user)
 		q.updateLimit(time.Time{})
 	}
-	if request.grant, isAdmitted = q.slots.Acquire(ctx, user, cost, queueTimeout); !isAdmitted {
+	account := user
+	if isListing {
+		account += listingAccountSuffix
+	}
+	if request.grant, isAdmitted = q.slots.Acquire(ctx, account, cost, queueTimeout); !isAdmitted {
 		return request, false
 	}
 	if request.cost = cost; q.isOverloaded.Load() && !request.grant.IsReserved() {

@@ -9,7 +9,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/base/wait"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
 )
 
@@ -30,6 +32,7 @@ type modelLoad struct {
 	rate, cost int64
 	// One in stalledInterval requests goes to an unavailable shard, and times out.
 	stalledInterval int64
+	isListing       bool
 }
 
 type modelResult struct {
@@ -57,6 +60,10 @@ func (m *clusterModel) occupyQueue(duration time.Duration) (remaining time.Durat
 	return remaining
 }
 
+func (m *clusterModel) serveRequest(cost int64) error {
+	return wait.Sleep(m.t.Context(), m.occupyQueue(time.Duration(cost*int64(time.Second)/m.serviceRate))+time.Duration(m.roundTrip.Load()))
+}
+
 // runLoad measures the latencies and the goodput after warmUp, and the refusals throughout.
 func (m *clusterModel) runLoad(load modelLoad, warmUp, duration time.Duration) (result modelResult) {
 	var requests sync.WaitGroup
@@ -66,12 +73,11 @@ func (m *clusterModel) runLoad(load modelLoad, warmUp, duration time.Duration) (
 		time.Sleep(time.Second / time.Duration(load.rate))
 		requests.Go(func() {
 			sentAt := time.Now()
-			err := m.admission.runRequest(m.t.Context(), Bucket{User: load.user}, load.cost, func(Bucket) error {
+			err := m.admission.runRequest(m.t.Context(), Bucket{User: load.user, isListing: load.isListing}, load.cost, func(Bucket) error {
 				if load.stalledInterval != 0 && index%load.stalledInterval == 0 {
 					time.Sleep(sendTimeout)
 				}
-				time.Sleep(m.occupyQueue(time.Duration(load.cost*int64(time.Second)/m.serviceRate)) + time.Duration(m.roundTrip.Load()))
-				return nil
+				return m.serveRequest(load.cost)
 			})
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -141,6 +147,11 @@ func TestUnavailableShardDoesNotFillTheWindow(t *testing.T) {
 func TestOnlySustainedOverloadIsRefused(t *testing.T) {
 	const serviceRate = 6000
 	runModel(t, serviceRate, func(m *clusterModel) {
+		time.AfterFunc(10*time.Second, func() {
+			if pendingCount := m.admission.requests.pendingCount.Load(); pendingCount > maxSustainedCost {
+				m.t.Errorf("overload left %d pending requests, expected at most %d", pendingCount, maxSustainedCost)
+			}
+		})
 		overload := m.runLoad(modelLoad{user: "archive", rate: 7000, cost: 1}, 8*time.Second, 10*time.Second)
 		if overload.refusalCount == 0 || overload.goodput < serviceRate*99/100 {
 			m.t.Errorf("overload had %d refusals and a goodput of %d, expected some and %d", overload.refusalCount, overload.goodput, serviceRate)
@@ -151,6 +162,139 @@ func TestOnlySustainedOverloadIsRefused(t *testing.T) {
 			if peak := m.runLoad(modelLoad{user: "archive", rate: 4000, cost: 1}, 0, 4*time.Second); peak.refusalCount != 0 {
 				m.t.Fatalf("%d requests were refused after a stall of 1 s, expected none", peak.refusalCount)
 			}
+		}
+	})
+}
+
+func TestClosedLoopClientsAreNotRefused(t *testing.T) {
+	runModel(t, 3000, func(m *clusterModel) {
+		var clients sync.WaitGroup
+		var refusalCount atomic.Int64
+		start := time.Now()
+		for range maxSustainedCost {
+			clients.Go(func() {
+				for time.Since(start) < 10*time.Second {
+					if m.admission.runRequest(m.t.Context(), Bucket{User: "archive"}, smallRequestCost, func(Bucket) error { return m.serveRequest(smallRequestCost) }) != nil {
+						refusalCount.Add(1)
+						return
+					}
+				}
+			})
+		}
+		if clients.Wait(); refusalCount.Load() > 0 {
+			m.t.Errorf("%d of %d closed-loop clients were refused, expected none", refusalCount.Load(), maxSustainedCost)
+		}
+	})
+}
+
+func TestExcessListingsAreRefusedWithoutOtherRequests(t *testing.T) {
+	const listingRate = 1000
+	cost := computeListingCost(1000)
+	runModel(t, listingRate*cost, func(m *clusterModel) {
+		var loads sync.WaitGroup
+		loads.Go(func() {
+			if listings := m.runLoad(modelLoad{user: "archive", rate: 2 * listingRate, cost: cost, isListing: true}, 0, 10*time.Second); listings.refusalCount == 0 {
+				m.t.Error("no listing was refused at twice the capacity")
+			}
+		})
+		loads.Go(func() {
+			writes := m.runLoad(modelLoad{user: "archive", rate: 500, cost: smallRequestCost}, 0, 10*time.Second)
+			if writes.refusalCount > 0 || writes.getP99() > maxQueueDelay {
+				m.t.Errorf("the same user's writes have %d refusals and a p99 of %v, expected none and at most %v", writes.refusalCount, writes.getP99(), maxQueueDelay)
+			}
+		})
+		time.Sleep(time.Second)
+		if refusalCount := m.admission.refusalCount.Load(); refusalCount > 0 {
+			m.t.Errorf("%d requests were refused within 1 s, expected none", refusalCount)
+		}
+		time.Sleep(3 * time.Second)
+		for range 100 {
+			if time.Sleep(50 * time.Millisecond); m.occupyQueue(0) > 250*time.Millisecond {
+				m.t.Errorf("the queue at the shards takes %v, expected at most 250ms", m.occupyQueue(0))
+			}
+		}
+		loads.Wait()
+	})
+}
+
+// A third of the shards have no leader for 3 s, at an eighth of the capacity.
+func TestElectionDoesNotDelayOtherShardsAmongSeveralUsers(t *testing.T) {
+	runModel(t, 8000, func(m *clusterModel) {
+		var requests sync.WaitGroup
+		var delayedCount atomic.Int64
+		users, start := []object.UserID{"first", "second"}, time.Now()
+		for index := 0; time.Since(start) < 8*time.Second; index++ {
+			time.Sleep(time.Millisecond)
+			requests.Go(func() {
+				sentAt := time.Now()
+				err := m.admission.runRequest(m.t.Context(), Bucket{User: users[index%len(users)]}, smallRequestCost, func(Bucket) error {
+					if time.Since(sentAt) > 0 {
+						delayedCount.Add(1)
+					}
+					if elapsed := time.Since(start); index%3 == 0 && elapsed > 2*time.Second {
+						time.Sleep(5*time.Second - elapsed)
+					}
+					return m.serveRequest(smallRequestCost)
+				})
+				if err != nil {
+					delayedCount.Add(1)
+				}
+			})
+		}
+		if requests.Wait(); delayedCount.Load() > 0 {
+			m.t.Errorf("%d requests waited at the gateway or were refused, expected none", delayedCount.Load())
+		}
+	})
+}
+
+func TestSlowDisksAreNoOverloadAmongSeveralUsers(t *testing.T) {
+	runModel(t, 8000, func(m *clusterModel) {
+		const roundTrip = 500 * time.Millisecond
+		m.roundTrip.Store(int64(roundTrip))
+		var loads sync.WaitGroup
+		for _, user := range []object.UserID{"first", "second"} {
+			loads.Go(func() {
+				if result := m.runLoad(modelLoad{user: user, rate: 500, cost: 1}, 0, 12*time.Second); result.refusalCount > 0 || result.getP99() > roundTrip*11/10 {
+					m.t.Errorf("user %s has %d refusals and a p99 of %v, expected none and about %v", user, result.refusalCount, result.getP99(), roundTrip)
+				}
+			})
+		}
+		loads.Wait()
+	})
+}
+
+// The few requests that end as a stall begins yield a low rate, which must not make the stall an overload.
+func TestStallOfAllShardsRefusesNoRequest(t *testing.T) {
+	runModel(t, 8000, func(m *clusterModel) {
+		const stallDuration = 5500 * time.Millisecond
+		var loads sync.WaitGroup
+		time.AfterFunc(2*time.Second, func() {
+			m.occupyQueue(stallDuration)
+			for range 3 {
+				_ = m.admission.runRequest(m.t.Context(), Bucket{User: "first"}, smallRequestCost, func(Bucket) error { return wait.Sleep(m.t.Context(), 350*time.Millisecond) })
+			}
+		})
+		for _, user := range []object.UserID{"first", "second"} {
+			loads.Go(func() {
+				if result := m.runLoad(modelLoad{user: user, rate: 350, cost: 1}, 0, 10*time.Second); result.refusalCount > 0 {
+					m.t.Errorf("user %s has %d refusals in a stall of %v, expected none", user, result.refusalCount, stallDuration)
+				}
+			})
+		}
+		loads.Wait()
+	})
+}
+
+// The queue for the processors has no timeout, so it must not hold the excess.
+func TestOverloadedNodeDoesNotQueueForTheProcessors(t *testing.T) {
+	runModel(t, 1000, func(m *clusterModel) {
+		m.admission.requests.throttle = make(scheduler.Throttle) // It has no slot, so it would block forever.
+		time.AfterFunc(3*time.Second, (&Gateway{admission: m.admission}).YieldIfBusy)
+		m.runLoad(modelLoad{user: "archive", rate: 2000, cost: 1}, 0, 4*time.Second)
+		if throttledCount := m.admission.requests.throttledCount.Load(); throttledCount != 0 {
+			m.t.Errorf("%d requests await the processors, expected none", throttledCount)
+			<-m.admission.requests.throttle
+			m.admission.requests.throttle <- struct{}{}
 		}
 	})
 }

@@ -204,6 +204,7 @@ func (s *Semaphore) chargeLocked(owner *account, cost int64, isReserved bool) Gr
 	} else {
 		s.usedLimit += cost
 	}
+	owner.isStalled = owner.isStalled && cost < 0
 	s.demand.Add(cost)
 	return Grant{semaphore: s, account: owner, cost: cost, isReserved: isReserved}
 }
@@ -240,7 +241,6 @@ func (s *Semaphore) serveWaitersLocked() {
 			return
 		}
 		s.waitingAccounts = append(slices.Delete(s.waitingAccounts, nextIndex, nextIndex+1), next)
-		next.isStalled = false
 		s.finishWaiterLocked(next, oldest, s.chargeLocked(next, oldest.cost, false))
 	}
 }

@@ -72,6 +72,23 @@ func TestLightUserNeedNotWaitForAStalledUser(t *testing.T) {
 	})
 }
 
+func TestUserWaitsAgainAfterAnImmediateGrant(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := NewSemaphore(Options{Limit: 2, MaxWaiterCount: 1})
+		s.TryAcquire("archive", 1)
+		held, _ := s.TryAcquire("archive", 1)
+		if _, isGranted := s.Acquire(t.Context(), "archive", 1, time.Second); isGranted {
+			t.Fatal("a request beyond the limit was granted, expected a timeout")
+		}
+		held.Release()
+		held, _ = s.TryAcquire("archive", 1)
+		time.AfterFunc(time.Millisecond, held.Release)
+		if _, isGranted := s.Acquire(t.Context(), "archive", 1, time.Second); !isGranted {
+			t.Error("the request was refused, expected a grant after 1ms")
+		}
+	})
+}
+
 func TestTimeoutsAndCancellationsLeaveNoState(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const limit, reserve = 20, 16

@@ -7,7 +7,7 @@
 - Cost: a queue of under 1 s is no longer divided among users
 
 Three users sent 470 requests a second to one of three nodes. While each sync took 200 ms longer, the median latency was up to 2.5 s instead of 0.3 s.
-While two nodes were paused for 4.5 s, 304 and 375 requests got `SlowDown`, against 26 and 37 before fair admission.
+While two nodes were paused for 4.5 s, 304 and 375 requests got `SlowDown`, against 23 to 37 before fair admission, and 21 and 33 after the fix.
 
 **Cause.** With several users, a demand of 250 ms of work was overload, and large bodies counted toward it. The window then began at 4, and was capped by a rate that its own probes had lowered.
 The few completions at the start of a stall also set a low limit, which stayed in force for 1.5 s.

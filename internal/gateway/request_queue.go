@@ -73,7 +73,7 @@ func (g *Gateway) YieldIfBusy() {
 	if q := g.admission.requests; q.pendingCost.Load()+q.throttledCount.Load() >= minSustainedCost && !q.isOverloaded.Load() {
 		q.throttledCount.Add(1)
 		defer q.throttledCount.Add(-1)
-		q.throttle.YieldProcessor()
+		q.throttle.YieldProcessorUnless(&q.isOverloaded)
 	}
 }
 

@@ -1,6 +1,9 @@
 package scheduler
 
-import "runtime"
+import (
+	"runtime"
+	"sync/atomic"
+)
 
 // Throttle keeps many goroutines of one kind from filling the Go runtime's run
 // queue. The runtime has no priorities: behind thousands of requests, lease
@@ -15,8 +18,14 @@ func NewThrottle(slotsPerThread int) Throttle {
 }
 
 // YieldProcessor lets at most cap(t) callers proceed in each pass over the run queue.
-func (t Throttle) YieldProcessor() {
+func (t Throttle) YieldProcessor() { t.YieldProcessorUnless(new(atomic.Bool)) }
+
+// YieldProcessorUnless is YieldProcessor, but while isBypassed is set, the callers that wait proceed at once.
+// They would otherwise starve, because goroutines that bypass t lengthen each pass.
+func (t Throttle) YieldProcessorUnless(isBypassed *atomic.Bool) {
 	t <- struct{}{}
-	runtime.Gosched()
+	if !isBypassed.Load() {
+		runtime.Gosched()
+	}
 	<-t
 }

@@ -157,6 +157,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 
 | ID | Class | State | Test |
 |---|---|---|---|
+| [failback9-05](bug-failback9-05.md) | PROMISE | open | `TestRemovalUncoversNoVersionBeneathAnUnshippedMarker` (test/keysearch) |
 | [failback9-03](bug-failback9-03.md) | PROMISE | open | `TestGrantOnANullVersionWaitsForTheBodyOfItsReplacement` (test/keysearch) |
 | [undo8-03](bug-undo8-03.md) | PROMISE | open | `TestSupersededEditOfADeferredEntryIsRetained` (internal/shard) |
 | [access8-02](bug-access8-02.md) | PROMISE | open | `TestStrictTagEditStillDeniesWhileItsTargetLacksItsBody` (test/keysearch) |
@@ -171,6 +172,14 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [record-16](bug-record-16.md) | PROMISE | open | `TestForwardedReadOutlastsSlowShipping` (test/simulation) |
 | [record6-01-late](bug-record6-01-late.md) | PROMISE | open | `TestBucketChangeIsAcknowledgedWithinItsEpoch` (test/simulation) |
 | [sdk-01-large-upload](bug-sdk-01-large-upload.md) | PROMISE | open | `TestRefusedLargeUploadIsRepeated` (internal/deploy) |
+| [overload9-01](bug-overload9-01.md) | PROMISE | fixed | `TestSlowDisksAreNoOverloadAmongSeveralUsers`, `TestElectionDoesNotDelayOtherShardsAmongSeveralUsers`, `TestStallOfAllShardsRefusesNoRequest` (internal/gateway) |
+| [failback9-04](bug-failback9-04.md) | SECURITY | fixed | `TestReplay` (test/keysearch) |
+| [overload9-02](bug-overload9-02.md) | PROMISE | fixed | `TestOverloadedNodeDoesNotQueueForTheProcessors`, `TestExcessListingsAreRefusedWithoutOtherRequests` (internal/gateway) |
+| [import9-04](bug-import9-04.md) | PROMISE | fixed | `TestRequestsThatCannotImportTheirKey` (test/migration) |
+| [import9-03](bug-import9-03.md) | PROMISE | fixed | `TestRequestsThatCannotImportTheirKey` (test/migration) |
+| [import9-02](bug-import9-02.md) | SECURITY | fixed | `TestRequestsThatCannotImportTheirKey` (test/migration) |
+| [import9-01](bug-import9-01.md) | LOSS | fixed | `TestImportRefusesABucketWithTombstones` (test/migration) |
+| [ci-overtaken-delete](bug-ci-overtaken-delete.md) | PROMISE | fixed | `TestCorrectionsDoNotWaitForAnInterruptedRound` (internal/replication) |
 | [failback9-01](bug-failback9-01.md) | HANG | fixed | `TestCompactHurriesAPeriodicPassThatAwaitsCheckpoints` (test/simulation) |
 | [crypto9-01](bug-crypto9-01.md) | PROMISE | fixed | `TestStartWithAWrongKeyChangesNoFile` (test/storage) |
 | [failback9-02](bug-failback9-02.md) | PROMISE | fixed | `TestReplay` (test/keysearch) |

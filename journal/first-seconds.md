@@ -81,3 +81,20 @@ Only 1.5% of the bodies' bytes were sent in vain, so the link was idle. All of t
 | 26 to 74 | about 37 | 12 s | Probably the same: the primary's nodes still send 6 to 10 MB/s. The slow sender leads nothing, but forwards: a goroutine profile shows 36 such requests |
 
 Each direction's window aims at a queue of half the base round trip, so two busy directions share one budget. The next design to try measures the delay of each direction by itself. The simulated cap on one machine did not show this.
+
+## Urgent corrections on a slow leader
+
+In a later run on 2 x 40 machines, write p99 rose from 130 to 967 ms in the first seconds. The slowest leaders were four that lost 40 to 60% of their time to their hosts.
+Their mean apply stage rose from about 3 ms to as much as 375, while the median node's stayed at 3. Their governors reached 14 to 32, yet each received 12,000 to 41,000 offers in about 1.5 s.
+Urgent corrections bypassed the shard's limits as well as the governor, and the sender's rate assumes a normal processor. The metrics do not separate the classes, so this cause is inferred.
+
+Urgent commands now share the elastic half of the applier while the node has users. In virtual time, with 64 senders of commands that take 8 ms, a write's mean latency falls from 502 to 10 ms
+(`TestUrgentCommandsDoNotSaturateASlowApplier`). Such a leader's corrections can take twice as long. It has not been measured on separate machines.
+
+## A returning voter can depose the control leader
+
+In the same run the control leader lost its term to a [start term](start-terms.md), 1.5 s after the restart. Voters that restart together form a bare quorum with one running peer.
+If no further reply arrives within 0.5 s, they are confirmed without evidence of a leader. That repeats in virtual time. The logs do not name the voter, but one started late and took a second to reach the control group.
+
+Waiting up to 3 s while a peer follows a leader cured that test, and failed `TestControlVoterRestartsWhileTwoAreAbsent` and `TestJointConfigurationSurvivesARestartAndTheLossOfBothMovingVoters`: a restarted voter stayed unconfirmed.
+The peer's report is probably stale by the end of the wait, and the confirmation needs it. Omitting the start term would weaken a rule of safety. So the election remains; it took a second.

@@ -57,3 +57,18 @@ The default `bench failback` on 32 cores, alternating, with encryption and witho
 So the removal is a trade-off. Deletes are durable sooner in every pair, and the drain in two. The p99 is over twice as high in the two pairs with a busy host.
 
 Pacing the sender by the Go scheduler's latency was not built. Stolen time raises that latency too, so it would slow the senders that already end a drain last, and a sender on its own host has idle cores anyway.
+
+## Following the process's own run-queue delay
+
+A node without users divides its threads' time in run queues by their time on cores, while the machine is at least 70% busy. From a ratio of about 0.7 it paces a backlog's batches,
+spreads followers' replays over 6 s, reads corrections no faster than their schedule, and halves `GOMAXPROCS`. The default `bench failback` on 32 cores, without the final check.
+Both variants also [limit urgent commands](first-seconds.md).
+
+| Variant | Write p99 (ms) | Drain (s) | Deletes (s) | The host's delay (s) |
+|---|---|---|---|---|
+| Before | 688, 889, 4,555 | 15.8, 17.0, 26.4 | 5.6, 5.8, 6.8 | 6, 1, 428 |
+| Without halving `GOMAXPROCS` | 1,622, 692 | 21.4, 19.6 | 5.1, 5.0 | 2, 1 |
+| All | 506, 1,180 | 17.6, 21.5 | 5.0, 7.1 | 1, 92 |
+
+One more run each of the first and last rows reached a timeout of 150 s, with delays of 1,252 and 660 s. One good run shows no gain, and the drain's tail is longer, so it was not kept.
+The peak of the first two seconds remains: the old primary takes about 23 cores in its first half second. From the fifth second on, p99 was mostly 100 to 400 ms instead of 200 to 1,000.

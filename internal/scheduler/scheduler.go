@@ -75,9 +75,10 @@ func (s *Scheduler) ObserveShipping() {
 func (s *Scheduler) IsShipping() bool { return int64(time.Since(s.startTime)) < s.shippingEndAt.Load() }
 
 // mustYield reports whether class is elastic, so that nothing waits for it, and the node has users.
-func (s *Scheduler) mustYield(class Class) bool { return class >= ClassRepair && s.hasUsers() }
+func (s *Scheduler) mustYield(class Class) bool { return class >= ClassRepair && s.HasUsers() }
 
-func (s *Scheduler) hasUsers() bool { return int64(time.Since(s.startTime)) < s.idleAt.Load() }
+// HasUsers reports whether ObserveUserRequest has been called recently.
+func (s *Scheduler) HasUsers() bool { return int64(time.Since(s.startTime)) < s.idleAt.Load() }
 
 // GetPeer returns the resource that stands for the network path to node.
 func (s *Scheduler) GetPeer(node topology.NodeID) *Resource {

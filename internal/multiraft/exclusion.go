@@ -46,7 +46,7 @@ type voterGate struct {
 	// storedAt is the uptime at which the control voters acknowledged an exclusion or timed out. It is zero before.
 	storedAt   time.Duration
 	isExcluded bool // Commits do not wait for the voter.
-	// isRejoining means that commits wait for the voter until the next tick, although mark is still an exclusion.
+	// isRejoining means that commits wait for the voter until the next tick or a missed grace period, although mark is still an exclusion.
 	isRejoining bool
 
 	// While the voter is marked slow, it must acknowledge graceIndex by the uptime graceExpiry, which is zero between grace periods.
@@ -161,6 +161,9 @@ func (r *replica) advanceGracePeriods() {
 			}
 			if r.isRedundantAndSlow(voter) && r.lacksCommands(voter, gate.graceIndex) {
 				r.markVoter(voter, true)
+				// A rejoining voter's mark is still a stored exclusion, which applies again without a message.
+				gate.isRejoining = false
+				r.applyExclusions()
 			}
 		}
 		if quorumIndex := r.getQuorumIndex(); r.mayHoldCommands(gate.graceIndex+1, quorumIndex) {

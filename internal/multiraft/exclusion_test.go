@@ -98,6 +98,28 @@ func TestVoterThatIsMarkedSlowIsExcludedOnlyWhileItLags(t *testing.T) {
 	})
 }
 
+// The tick after an exclusion lets node2 rejoin, because it has every entry that a quorum had at the tick before.
+func TestRejoiningSlowVoterDelaysAWriteOnlyForItsGracePeriod(t *testing.T) {
+	for _, offset := range []time.Duration{0, tickInterval / 3, 2 * tickInterval / 3} {
+		t.Run(offset.String(), func(t *testing.T) {
+			runCluster(t, 0, threeNodes, func(c *testCluster) {
+				c.verify(threeNodes...)
+				c.assignment.SlowNodes = []topology.NodeID{node2}
+				c.assign(threeNodes...)
+				time.Sleep(time.Second + offset)
+				c.nodes[node2].syncDelay.Store(int64(4 * tickInterval))
+				defer c.nodes[node2].syncDelay.Store(0)
+				for writeIndex := range 3 {
+					if duration := c.measureWrite(); duration >= 2*slowGracePeriod {
+						t.Errorf("write %d took %v, expected less than %v", writeIndex, duration, 2*slowGracePeriod)
+					}
+					time.Sleep(tickInterval)
+				}
+			})
+		})
+	}
+}
+
 func TestConsistentlyLateVoterIsExcludedOnlyWhileItIsLate(t *testing.T) {
 	const lateSync = 5 * time.Millisecond // Below slowGracePeriod, and no node is marked slow.
 	for _, late := range []topology.NodeID{node1, node2} {

@@ -185,6 +185,7 @@ func (r *replica) handleMessage(from topology.NodeID, message *raftpb.Message, h
 		if r.stopIfDiverged(message) || r.repairAppendIfNeeded(message) {
 			return
 		}
+		trimCommittedEntries(message, r.node.BasicStatus().Commit)
 	case message.Type == raftpb.MsgHeartbeatResp && r.leader != nil:
 		r.recordHeartbeatResponse(from, message.Term, heartbeat)
 	case message.Type == raftpb.MsgTimeoutNow:
@@ -195,6 +196,15 @@ func (r *replica) handleMessage(from topology.NodeID, message *raftpb.Message, h
 		return
 	}
 	r.stepMessage(message)
+}
+
+// trimCommittedEntries removes the entries through commitIndex from an append that continues after it. Raft would discard the whole
+// append, which the leader repeats only after a heartbeat. A new leader sends such an append when it delays an acknowledgement.
+func trimCommittedEntries(message *raftpb.Message, commitIndex uint64) {
+	if message.Index < commitIndex && commitIndex < message.Index+uint64(len(message.Entries)) {
+		count := commitIndex - message.Index
+		message.Index, message.LogTerm, message.Entries = commitIndex, message.Entries[count-1].Term, message.Entries[count:]
+	}
 }
 
 func (r *replica) handleTick() {

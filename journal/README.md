@@ -189,6 +189,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [operators-04](bug-operators-04.md) | HANG | fixed | `TestBacklogFromBeforeARotationDrains` (test/storage) |
 | [operators-01](bug-operators-01.md) | LOSS | fixed | `TestDelayedEndOfAnEarlierEvacuationRetiresNoDisk` (internal/control) |
 | [lock-02](bug-lock-02.md) | PROMISE | fixed | `TestRemovalOfAVersionAwaitsNoSilentVoter` (test/simulation) |
+| [slow9-01](bug-slow9-01.md) | PROMISE | fixed | `TestRejoiningSlowVoterDelaysAWriteOnlyForItsGracePeriod`, `TestAppendIsTrimmedOnlyIfItSpansTheCommitIndex` (internal/multiraft) |
 | [operators-02](bug-operators-02.md) | PROMISE | fixed | `TestFailedBucketChangesAreAuditedUpToALimitForEachUser` (test/operation) |
 | [ci-purged-grants](bug-ci-purged-grants.md) | PROMISE | fixed | `TestPurgesAndUploadsAcrossEpochs` (test/simulation) |
 | [undo8-01](bug-undo8-01.md) | WRONG | fixed | `TestUndoAfterShardRestoreIgnoresContentRemovedBeforeTheFailover` (test/simulation) |

@@ -70,5 +70,5 @@ Both variants also [limit urgent commands](first-seconds.md).
 | Without halving `GOMAXPROCS` | 1,622, 692 | 21.4, 19.6 | 5.1, 5.0 | 2, 1 |
 | All | 506, 1,180 | 17.6, 21.5 | 5.0, 7.1 | 1, 92 |
 
-One more run each of the first and last rows reached a timeout of 150 s, with delays of 1,252 and 660 s. One good run shows no gain, and the drain's tail is longer, so it was not kept.
+One more run each of the first and last rows reached a timeout of 150 s, with delays of 1,252 and 660 s. One good run shows no gain, and the drain's tail is longer, so it was not kept. It is commit d800c061.
 The peak of the first two seconds remains: the old primary takes about 23 cores in its first half second. From the fifth second on, p99 was mostly 100 to 400 ms instead of 200 to 1,000.

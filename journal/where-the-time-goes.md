@@ -16,30 +16,33 @@ The machines share their hosts, and their traffic passes through user-space tunn
 
 The second column has corrections first, sender-built packs, the governor and generators that route to leaders. **Its machines were much slower**: the hosts took 22% of the median receiver's time, against 3%. So the columns are no alternating comparison.
 
-| | e69082c2 | de58c859 |
-|---|---|---|
-| **Drain, and the limit** | **42.7 s; 5.1 s** | **39.6 s; 6.1 s** |
-| Violations; failed requests | 0; 0 | 0; 0 |
-| Seconds until half of the machines, 90% and the last had: | | |
-| - elected their leaders | 0.7, 1.0, 1.1 | 0.9, 1.8, 2.3 |
-| - shipped 1% | 4.3, 5.9, 6.6 | 1.6, 3.3, 4.8 |
-| - shipped half | 16.9, 23.8, 26.7 | 15.3, 32.6, 36.3 |
-| - shipped everything | 26.5, 33.8, 42.7 | 22.6, 34.6, 39.6 |
-| Long tail | 8.9 s | 5.0 s |
-| Deletes and ACL changes durable; stale window | 42.7 s; 0.9 s | 11.9 s; 3.1 s |
-| Write, median and p99, before; during (ms) | 17, 206; 26, 126 | 17, 119; 30, 283 |
-| Read without a pull, likewise | 10, 130; 12, 114 | 8, 93; 11, 128 |
-| Request with a pull (ms); their share | 80, 217; 2.4% | 100, 614; 0.6% |
-| The median receiver, until 90% had finished: | | |
-| - cores computing (before the restart); stolen; idle | 51% (37%); 3%; 43% | 41% (30%); 22%; 34% |
-| - received from nodes; sent (MB/s) | 87; 65 | 82; 49 |
-| - disk busy; written (MB/s) | 30%; 73 | 43%; 79 |
-| The median sender: | | |
-| - cores computing; stolen; idle | 24%; 2%; 72% | 23%; 12%; 62% |
-| - sent (MB/s); disk busy | 40; 15% | 55; 18% |
-| What a sender's batches wait for | 97% the peer's answer, with a full window; 3% the link's credit | 60% their pack's write; 29% the peer's answer; 11% their turn on the plain route |
-| What they wait for on the receiver | 81% their pack's write; 15% the Raft commit; 4% the scheduler | 74% a pack of the plain route; 17% the Raft commit; 9% the scheduler |
-| Why the last were last | A slower machine. Every shard had 140,000 objects. The last five shards' receiving leaders had 13 to 21% of their time stolen | Waiting for others. About ten shards fell back to the plain route, where their packs queued behind repairs |
+The third has [grants for fragments](fragment-grants.md) and encryption at rest. The fourth also has the [corrected detector of late nodes](write-tail.md), late assignment of packs, and limits on urgent commands. Before their drains the hosts took 19% of the median receiver's time, and plain TCP carried 311 and 330 MB/s.
+These two columns count shards instead of sending machines, and average over the whole drain.
+
+| | e69082c2 | de58c859 | e4472f40 | 233d47ac |
+|---|---|---|---|---|
+| **Drain, and the limit** | **42.7 s; 5.1 s** | **39.6 s; 6.1 s** | **23.5 s; 5.0 s** | **23.0 s; 4.8 s** |
+| Violations; failed requests | 0; 0 | 0; 0 | 0; 0 | 0; 0 |
+| Seconds until half of the machines, 90% and the last had: | | | | |
+| - elected their leaders | 0.7, 1.0, 1.1 | 0.9, 1.8, 2.3 | 0.8, 1.4, 1.8 | 0.8, 1.4, 1.9 |
+| - shipped 1% | 4.3, 5.9, 6.6 | 1.6, 3.3, 4.8 | 1.7, 3.2, 8.3 | 1.7, 2.9, 6.3 |
+| - shipped half | 16.9, 23.8, 26.7 | 15.3, 32.6, 36.3 | 9.2, 15.8, 19.8 | 9.2, 14.1, 15.8 |
+| - shipped everything | 26.5, 33.8, 42.7 | 22.6, 34.6, 39.6 | 14.4, 20.0, 23.4 | 14.3, 18.3, 22.9 |
+| Long tail | 8.9 s | 5.0 s | 3.4 s | 4.6 s |
+| Deletes and ACL changes durable; stale window | 42.7 s; 0.9 s | 11.9 s; 3.1 s | 13.2 s; 9.9 s | 9.0 s; 2.0 s |
+| Write, median and p99, before; during (ms) | 17, 206; 26, 126 | 17, 119; 30, 283 | 15, 132; 24, 459 | 15, 79; 23, 159 |
+| Read without a pull, likewise | 10, 130; 12, 114 | 8, 93; 11, 128 | 4, 71; 6, 128 | 4, 34; 7, 58 |
+| Request with a pull (ms); their share | 80, 217; 2.4% | 100, 614; 0.6% | 100, 1,196; 1.2% | 83, 459; 1.0% |
+| The median receiver, until 90% had finished: | | | | |
+| - cores computing (before the restart); stolen; idle | 51% (37%); 3%; 43% | 41% (30%); 22%; 34% | 40% (27%); 16%; not computed | 43% (25%); 18%; not computed |
+| - received from nodes; sent (MB/s) | 87; 65 | 82; 49 | 84; 23 | 76; 31 |
+| - disk busy; written (MB/s) | 30%; 73 | 43%; 79 | 42%; 107 | 39%; 103 |
+| The median sender: | | | | |
+| - cores computing; stolen; idle | 24%; 2%; 72% | 23%; 12%; 62% | 31%; 12%; not computed | 29%; 22%; not computed |
+| - sent (MB/s); disk busy | 40; 15% | 55; 18% | 88; 22% | 80; 24% |
+| What a sender's batches wait for | 97% the peer's answer, with a full window; 3% the link's credit | 60% their pack's write; 29% the peer's answer; 11% their turn on the plain route | Not analysed | Not analysed |
+| What they wait for on the receiver | 81% their pack's write; 15% the Raft commit; 4% the scheduler | 74% a pack of the plain route; 17% the Raft commit; 9% the scheduler | Not analysed | Not analysed |
+| Why the last were last | A slower machine. Every shard had 140,000 objects. The last five shards' receiving leaders had 13 to 21% of their time stolen | Waiting for others. About ten shards fell back to the plain route, where their packs queued behind repairs | Leadership moved 39 times on the primary, also onto nodes with 50% of their time stolen | Senders with 30 to 50% of their time stolen, whose leadership moved to a neighbour that was little better |
 
 ## What follows from it
 
@@ -56,3 +59,10 @@ The baseline's p99 is no healthy one: a receiver had half of its time stolen, an
 2. 2,955 of 4,150 packs left out a late fragment. The primary repaired 3,070 packs during the drain, in a class above it, and read 24.9 GB for that: about half of what it sent.
 3. 8% of the bodies took the plain route, probably after a false finding of a scarce link, which logs nothing. Those shards moved only when the repairs ended. One leader committed 17 MB in 33 s, and then 115,000 objects a shard in 6 s.
 4. Users' writes waited in the replication stage, whose mean rose from 9 to over 30 ms with the drain's inflow. Only means were sampled.
+
+**At 233d47ac the first three of those are gone.** 27 packs were incomplete, and the primary wrote one pack itself. The drain still takes 4.8 times the limit:
+
+1. The bulk moves at about 850,000 objects a second from second 4 to 14, or 143 MB/s into the median receiver, where plain TCP carries 330. The receivers' governors hold the fragments back for their users, with slowdowns of 2.7 to 4.3 on four nodes in five.
+2. The last tenth takes 8 s. A shard's three replicas are on adjacent nodes, so it cannot avoid three noisy neighbours.
+3. The restart and the corrections take the first 4 s, in which few bodies move. [Shipping bodies beside them](two-way-link.md) delayed pulls and deletes.
+4. Write p99 doubles. It is 300 to 350 ms in seconds 1 to 3, and 105 to 180 ms until second 14. [Plain TCP at the drain's rate](write-tail.md) alone doubles an echo's p99 on these machines.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/node"
+	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -67,6 +68,8 @@ func runNode(ctx context.Context, options node.Options) error {
 	limitRuntimeMemory()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
+	options.Scheduler = scheduler.New()
+	go options.Scheduler.MonitorContention(ctx)
 	options.OnFatal = func(err error) {
 		if errors.Is(err, controlrpc.ErrRetired) {
 			options.Logger.Warn("stopping", "reason", err)

@@ -24,7 +24,7 @@ const (
 	applyTimeSampleCount = 4
 )
 
-// elasticGate admits a shard's elastic commands while its node has users.
+// elasticGate admits a shard's elastic and urgent commands while its node has users.
 type elasticGate struct {
 	slots       [scheduler.ClassCount]chan struct{}
 	applyBudget *rate.Limiter // In nanoseconds.
@@ -43,8 +43,10 @@ func (e *elasticGate) observeApplyTime(applyTime time.Duration) {
 }
 
 // admitCommand waits until a command in the class of ctx may be proposed. The caller calls release once it is applied.
+// An urgent command bypasses the governor, but not the shard's limits: on a slow node it would otherwise saturate the applier.
 func (e *elasticGate) admitCommand(ctx context.Context, admission *scheduler.Scheduler) (release func(), err error) {
-	if !admission.MustYield(ctx) {
+	isUrgent := scheduler.GetClass(ctx) == scheduler.ClassUrgent && admission.HasUsers()
+	if !isUrgent && !admission.MustYield(ctx) {
 		return func() {}, nil
 	}
 	slots := e.slots[scheduler.GetClass(ctx)]

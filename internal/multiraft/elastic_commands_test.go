@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"context"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -20,7 +22,7 @@ func prepareElasticGate(gate *elasticGate) {
 
 func TestElasticCommandsTakeHalfOfTheApplierBesideUsers(t *testing.T) {
 	const commandCount = 200
-	for class, expected := range map[scheduler.Class]time.Duration{scheduler.ClassDrain: 2 * commandCount * testApplyTime, scheduler.ClassIngest: 0} {
+	for class, expected := range map[scheduler.Class]time.Duration{scheduler.ClassDrain: 2 * commandCount * testApplyTime, scheduler.ClassUrgent: 2 * commandCount * testApplyTime, scheduler.ClassIngest: 0} {
 		synctest.Test(t, func(t *testing.T) {
 			var gate elasticGate
 			prepareElasticGate(&gate)
@@ -65,4 +67,37 @@ func TestBackgroundSliceGrowsWithTheTimeSinceThePreviousOne(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestUrgentCommandsDoNotSaturateASlowApplier(t *testing.T) {
+	const senderCount, writeCount, applyTime, maxLatency = 64, 100, maxSliceApplyTime, 100 * time.Millisecond
+	runCluster(t, 0, threeNodes, func(c *testCluster) {
+		c.verify(threeNodes...)
+		group, admission := c.getGroup(node0), c.getHost(node0).options.Scheduler
+		getListMachine(group).backgroundApplyTime.Store(int64(applyTime))
+		admission.ObserveUserRequest()
+		var senders sync.WaitGroup
+		defer senders.Wait()
+		ctx, cancel := context.WithCancel(scheduler.WithClass(c.t.Context(), scheduler.ClassUrgent))
+		defer cancel()
+		for range senderCount {
+			senders.Go(func() {
+				for err := error(nil); err == nil; {
+					_, err = group.Commit(ctx, AnyTerm, make([]byte, minBackgroundSliceBytes))
+				}
+			})
+		}
+		var totalLatency time.Duration
+		for range writeCount {
+			time.Sleep(10 * time.Millisecond)
+			admission.ObserveUserRequest()
+			start := time.Now()
+			c.check(<-c.proposeAsync(group, 100))
+			totalLatency += time.Since(start)
+		}
+		c.t.Logf("the mean write latency is %v", totalLatency/writeCount)
+		if totalLatency/writeCount > maxLatency {
+			c.t.Errorf("the mean write latency exceeds %v", maxLatency)
+		}
+	})
 }

@@ -19,6 +19,8 @@ type listMachine struct {
 	length    uint64
 	published atomic.Uint64
 	isStalled *atomic.Bool
+	// backgroundApplyTime is the duration of each command of minBackgroundSliceBytes, in nanoseconds.
+	backgroundApplyTime atomic.Int64
 }
 
 func getItemKey(index uint64) []byte { return binary.BigEndian.AppendUint64([]byte("item"), index) }
@@ -42,6 +44,9 @@ func (m *listMachine) Apply(batch *rowstore.Batch, commands []Command) error {
 	}
 	for index := range commands {
 		command := &commands[index]
+		if applyTime := m.backgroundApplyTime.Load(); applyTime > 0 && len(command.Data) == minBackgroundSliceBytes {
+			time.Sleep(time.Duration(applyTime))
+		}
 		batch.Set(getItemKey(m.length), nil, rowstore.Body{Location: command.Location, CRC: computeItemCRC(command.Data)})
 		command.Result = m.length
 		m.length++

@@ -3,8 +3,12 @@ package multiraft
 // A restarted shard serves nothing until its leader has applied the committed entries that its table lacks. A follower votes and
 // acknowledges without them. So a node replays the shards that it will lead first, and then one other shard in each tick.
 
-// maxReplayDelayTicks is the uptime from which no replay waits for another.
-const maxReplayDelayTicks = 15
+const (
+	// maxReplayDelayTicks is the uptime from which no replay waits for another.
+	maxReplayDelayTicks = 15
+	// While the node's threads wait for cores, followed shards start contendedReplayTicks apart, until an uptime of maxContendedReplayDelayTicks.
+	contendedReplayTicks, maxContendedReplayDelayTicks = 8, 60
+)
 
 // isReplaying reports whether the replica has yet to apply an entry that was committed when it was opened.
 func (r *replica) isReplaying() bool { return r.applied.entry.Index < r.commitIndexAtOpen }
@@ -16,13 +20,15 @@ func (r *replica) isReplayUrgent() bool {
 
 // orderReplays resumes the suspended appliers that are due.
 func (l *loop) orderReplays(isTick bool) {
-	if l.tick > maxReplayDelayTicks {
+	if l.tick > maxContendedReplayDelayTicks {
 		return
 	}
 	var next *replica
-	mayResumeFollower := isTick
+	isContended := l.host.options.Scheduler.IsContended()
+	isOverdue := l.tick == maxContendedReplayDelayTicks || l.tick >= maxReplayDelayTicks && !isContended
+	mayResumeFollower := isTick && (!isContended || l.tick%contendedReplayTicks == 0)
 	for _, r := range l.replicas {
-		if r.isReplayUrgent() || l.tick == maxReplayDelayTicks {
+		if r.isReplayUrgent() || isOverdue {
 			r.applier.resume()
 		}
 		switch {

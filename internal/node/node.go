@@ -2,6 +2,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -94,7 +95,7 @@ func Start(options Options) (*Node, error) {
 }
 
 func startComponents(options Options, self config.Node) (*Node, error) {
-	n := &Node{options: options, self: self, scheduler: scheduler.New(), directory: options.Config.GetDataDirectory(options.ID)}
+	n := &Node{options: options, self: self, scheduler: cmp.Or(options.Scheduler, scheduler.New()), directory: options.Config.GetDataDirectory(options.ID)}
 	n.corruption = &corruptionMonitor{path: options.FS.PathJoin(n.directory, corruptionFile), onFatal: options.OnFatal}
 	n.options.OnFatal = n.corruption.handleFatalError
 	steps := []func() error{n.loadCertificates, n.checkFirstReleaseHasStopped, n.openStorage, n.openRaftHost, n.startDiskMonitor, n.startPackStore, n.startPacking, n.startDataPath, n.startErasure, n.startEncryption,

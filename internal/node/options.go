@@ -13,6 +13,7 @@ import (
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/network/pki"
 	"github.com/epochstore/epochstore/internal/network/transport"
+	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/storage/masterkey"
 	"github.com/epochstore/epochstore/internal/storage/pagecache"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -32,6 +33,8 @@ type Options struct {
 	Logger  *slog.Logger
 	// IsDiskRestored states that the data directory is a copy, such as a block snapshot, that the disk token does not expose.
 	IsDiskRestored bool
+	// Scheduler defaults to one that does not monitor contention.
+	Scheduler *scheduler.Scheduler
 
 	FS           vfs.FS
 	GetFileID    func(path string) (FileID, error) // For the files of FS.

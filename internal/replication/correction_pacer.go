@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/epochstore/epochstore/internal/base/wait"
 	"github.com/epochstore/epochstore/internal/scheduler"
 )
 
@@ -38,10 +39,16 @@ func (w *worker) admitCorrections(ctx context.Context, r *round, position uint64
 	for {
 		age := time.Since(r.startedAt)
 		r.elasticCorrections = slices.DeleteFunc(r.elasticCorrections, (*offerBatch).isAnswered)
+		isLate := float64(position-r.from)/float64(r.to-r.from) < age.Seconds()/correctionSchedule.Seconds()
+		if !isLate && w.options.Scheduler.IsContended() { // Reading ahead of the schedule would take cores from other processes.
+			if err := wait.Sleep(ctx, correctionPollInterval); err != nil {
+				return 0, err
+			}
+			continue
+		}
 		if len(r.elasticCorrections) < maxElasticCorrectionBatches || age >= correctionDeadline {
 			return scheduler.ClassRepair, nil
 		}
-		isLate := float64(position-r.from)/float64(r.to-r.from) < age.Seconds()/correctionSchedule.Seconds()
 		if isLate && w.urgentCorrections.Allow() {
 			return scheduler.ClassUrgent, nil
 		}

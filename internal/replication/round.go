@@ -155,6 +155,9 @@ func (w *worker) sendPass(ctx context.Context, r *round, current pass, from uint
 	var batch *offerBatch
 	for ; from < r.to; from = batch.end {
 		class, err := w.admitBatch(ctx, r, current, from)
+		if err == nil {
+			err = w.options.Scheduler.AdmitBatch(scheduler.WithClass(ctx, class))
+		}
 		if err != nil {
 			return err
 		}

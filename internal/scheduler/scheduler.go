@@ -32,6 +32,9 @@ type Scheduler struct {
 	applyGovernor, writeGovernor, syncGovernor governor
 	isFlushBehind                              atomic.Bool
 
+	contention contention
+	batches    timeShare // It follows contention.
+
 	network     *network
 	processors  timeShare
 	commandCost atomic.Int64 // The time that a recent elastic command took to apply.
@@ -50,6 +53,7 @@ func New() *Scheduler {
 	s := &Scheduler{startTime: time.Now(), peers: map[topology.NodeID]*Resource{}}
 	s.network = newNetwork(s)
 	s.processors.initialize(s.getElasticProcessorCount, &s.applyGovernor, &s.writeGovernor)
+	s.batches.initialize(s.getBatchCapacity)
 	return s
 }
 
@@ -75,9 +79,10 @@ func (s *Scheduler) ObserveShipping() {
 func (s *Scheduler) IsShipping() bool { return int64(time.Since(s.startTime)) < s.shippingEndAt.Load() }
 
 // mustYield reports whether class is elastic, so that nothing waits for it, and the node has users.
-func (s *Scheduler) mustYield(class Class) bool { return class >= ClassRepair && s.hasUsers() }
+func (s *Scheduler) mustYield(class Class) bool { return class >= ClassRepair && s.HasUsers() }
 
-func (s *Scheduler) hasUsers() bool { return int64(time.Since(s.startTime)) < s.idleAt.Load() }
+// HasUsers reports whether ObserveUserRequest has been called recently.
+func (s *Scheduler) HasUsers() bool { return int64(time.Since(s.startTime)) < s.idleAt.Load() }
 
 // GetPeer returns the resource that stands for the network path to node.
 func (s *Scheduler) GetPeer(node topology.NodeID) *Resource {

@@ -11,7 +11,7 @@ type Throttle chan struct{}
 
 // NewThrottle returns a Throttle with slotsPerThread slots for each of GOMAXPROCS.
 func NewThrottle(slotsPerThread int) Throttle {
-	return make(Throttle, slotsPerThread*runtime.GOMAXPROCS(0))
+	return make(Throttle, slotsPerThread*getThreadCount())
 }
 
 // YieldProcessor lets at most cap(t) callers proceed in each pass over the run queue.

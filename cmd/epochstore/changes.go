@@ -82,7 +82,7 @@ func printChanges(ctx context.Context, client *admin.Client, query admin.Changes
 			return cursor, err
 		}
 		cursor = response.Cursor
-		if err := saveCursor(cursorPath, cursor); err != nil || cursor == "" || query.Wait == 0 && !response.IsTruncated {
+		if err := saveCursor(cursorPath, cursor); err != nil || cursor == "" || (query.Wait == 0 && !response.IsTruncated) {
 			return cursor, err
 		}
 		query.Cursor, query.Start, query.Partition = cursor, "", ""

@@ -177,7 +177,7 @@ func measureBacklog(shards map[topology.ShardID]shardState, epochs ...object.Epo
 func estimateSecondsLeft(objects, bytes int64, shrinkage replication.Rate) *float64 {
 	costPerSecond := computeCost(shrinkage.Objects, shrinkage.Bytes)
 	// Small objects overtake large ones, so their rate says nothing about a backlog that is mostly content.
-	if costPerSecond <= 0 || shrinkage.Bytes <= 0 && bytes > objects*objectCostBytes {
+	if costPerSecond <= 0 || (shrinkage.Bytes <= 0 && bytes > objects*objectCostBytes) {
 		return nil
 	}
 	seconds := computeCost(objects, bytes) / costPerSecond

@@ -100,7 +100,7 @@ func callPrimary[Output any](ctx context.Context, c *Client, nodeIndex int, meth
 			output, failure = transport.CallJSON[Output](attempt, c.transport, nodes[nodeIndex%len(nodes)], transport.LaneBulk, method, input)
 			cancel()
 		}
-		if remote, isRemote := errors.AsType[*transport.Error](failure); failure == nil || isRemote && remote.Code == codeFeedRefusal || time.Since(start) >= primaryTimeout {
+		if remote, isRemote := errors.AsType[*transport.Error](failure); failure == nil || (isRemote && remote.Code == codeFeedRefusal) || time.Since(start) >= primaryTimeout {
 			return output, failure
 		}
 	}

@@ -234,7 +234,7 @@ func callShard[Output, Input any](ctx context.Context, c *Client, address shardA
 			failingSince = time.Now()
 		}
 		_, isHandlerError := errors.AsType[*transport.Error](err)
-		if isHandlerError && !errors.Is(err, errNotLeader) || time.Since(failingSince) >= leaderTimeout {
+		if (isHandlerError && !errors.Is(err, errNotLeader)) || time.Since(failingSince) >= leaderTimeout {
 			return output, fmt.Errorf("shard %d of cluster %s: %w", address.id, address.cluster, err)
 		}
 		if current, err = c.pollSnapshot(ctx); err != nil {

@@ -155,7 +155,7 @@ func TestDiagnosis(t *testing.T) {
 		test.injectFault(reports)
 		status := reports.buildStatus()
 		if !slices.EqualFunc(status.Problems, test.expectedKinds, func(found problem.Problem, kind problem.Kind) bool { return found.Kind == kind }) ||
-			len(status.Problems) > 0 && !strings.Contains(status.Problems[0].Detail, test.expectedDetail) {
+			(len(status.Problems) > 0 && !strings.Contains(status.Problems[0].Detail, test.expectedDetail)) {
 			t.Errorf("%s: the problems are %+v, expected %v with %q", name, status.Problems, test.expectedKinds, test.expectedDetail)
 		}
 		if strings.Contains(status.Headline, "healthy") != (len(test.expectedKinds) == 0) {

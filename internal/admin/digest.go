@@ -37,7 +37,7 @@ type keyRange struct {
 
 func (r keyRange) includesKind(key object.Key) bool {
 	namespace := key.GetNamespace()
-	return key.IsObjectOrVersion() || r.IncludesUploads && (namespace == object.NamespaceUploads || namespace == object.NamespaceParts)
+	return key.IsObjectOrVersion() || (r.IncludesUploads && (namespace == object.NamespaceUploads || namespace == object.NamespaceParts))
 }
 
 // rangeDigest summarizes the visible objects of a range. Tombstones are left
@@ -72,7 +72,7 @@ func findPartition(key object.Key) int {
 }
 
 func isKeyBefore(x, y object.Key) bool {
-	return x.Bucket < y.Bucket || x.Bucket == y.Bucket && x.Name < y.Name
+	return x.Bucket < y.Bucket || (x.Bucket == y.Bucket && x.Name < y.Name)
 }
 
 // scanRange visits the records in keys until visit returns false.

@@ -32,6 +32,6 @@ func (c *Client) LookUpDrainedObject(ctx context.Context, epoch object.Epoch, bu
 		return nil
 	})
 	result.BacklogObjects, result.HasExpired = summary.BacklogObjects, summary.HasExpired
-	result.IsResultLost = slices.Contains(summary.LostShards, inspection.Shard) || summary.IsAbandoned && len(result.Changes) == 0
+	result.IsResultLost = slices.Contains(summary.LostShards, inspection.Shard) || (summary.IsAbandoned && len(result.Changes) == 0)
 	return result, err
 }

@@ -164,7 +164,7 @@ func (s *shardComparison) repairDifferences(ctx context.Context, keys keyRange, 
 	for key, pair := range pairs {
 		classified := pair.classifyDifference(s.bounds, pair)
 		for index, source := range topology.Clusters {
-			if !classified.isNewer[index] || classified.kind == DifferenceMissing && !slices.Contains(s.options.RestoreFrom, source) {
+			if !classified.isNewer[index] || (classified.kind == DifferenceMissing && !slices.Contains(s.options.RestoreFrom, source)) {
 				continue
 			}
 			if _, err := callShard[struct{}](ctx, s.client, shardAddress{source, s.id}, methodRepairKey, key); err != nil {

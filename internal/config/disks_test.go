@@ -22,7 +22,7 @@ func TestPackDirectories(t *testing.T) {
 		file := File{Path: "/etc/" + FileName, DataDirectory: "/data", PackDirectories: test.shared}
 		node := Node{Name: topology.NewNodeID(topology.ClusterA, 3), PackDirectories: test.own}
 		directories, err := file.ListPackDirectories(node), file.validateDisks(node)
-		if err == nil && !slices.Equal(directories, test.expected) || err != nil && (test.expected != nil || !strings.Contains(err.Error(), test.expectedError)) {
+		if (err == nil && !slices.Equal(directories, test.expected)) || (err != nil && (test.expected != nil || !strings.Contains(err.Error(), test.expectedError))) {
 			t.Errorf("%+v gives %v and the error %v", test, directories, err)
 		}
 	}

@@ -148,5 +148,5 @@ func isVaultAddress(address string) bool {
 		return false
 	}
 	host, _ := netip.ParseAddr(parsed.Hostname()) // A name gives the zero address.
-	return parsed.Scheme == "https" || parsed.Scheme == "http" && host.IsLoopback()
+	return parsed.Scheme == "https" || (parsed.Scheme == "http" && host.IsLoopback())
 }

@@ -30,7 +30,7 @@ func TestInvalidMasterKeysAreRefused(t *testing.T) {
 		{otherSites[0], "site a has no [[master_key]]"},
 	} {
 		file.MasterKeys = append(slices.Clone(otherSites), test.key)
-		if err := file.Validate(); (err == nil) != (test.expected == "") || err != nil && !strings.Contains(err.Error(), test.expected) {
+		if err := file.Validate(); (err == nil) != (test.expected == "") || (err != nil && !strings.Contains(err.Error(), test.expected)) {
 			t.Errorf("%+v: error = %v, expected %q", test.key, err, test.expected)
 		}
 	}

@@ -114,7 +114,7 @@ func isHostPort(address string) bool {
 }
 
 func isListenAddress(address string) bool {
-	return isHostPort(address) || strings.HasPrefix(address, ":") && isHostPort("0.0.0.0"+address)
+	return isHostPort(address) || (strings.HasPrefix(address, ":") && isHostPort("0.0.0.0"+address))
 }
 
 func validateSites(initialNodes []topology.Node) error {

@@ -48,7 +48,7 @@ func (b *Bucket) GetEffectiveGrants(grants []object.Grant) []object.Grant {
 
 // GetEffectiveOwner returns the owner of an object whose record names storedOwner.
 func (b *Bucket) GetEffectiveOwner(storedOwner object.UserID) object.UserID {
-	if b.Ownership == BucketOwnerEnforced || b.RequiresGrantForOwnership() && !b.grantsWrite(storedOwner) {
+	if b.Ownership == BucketOwnerEnforced || (b.RequiresGrantForOwnership() && !b.grantsWrite(storedOwner)) {
 		return b.Owner
 	}
 	return storedOwner
@@ -77,7 +77,7 @@ func (b *Bucket) SelectOwner(writer object.UserID, grants []object.Grant) object
 
 // MayHaveWritten reports whether SelectOwner can return storedOwner for writer.
 func (b *Bucket) MayHaveWritten(writer, storedOwner object.UserID) bool {
-	return storedOwner == writer || storedOwner == b.Owner && (b.Ownership == BucketOwnerPreferred || b.GetEffectiveOwner(writer) == b.Owner)
+	return storedOwner == writer || (storedOwner == b.Owner && (b.Ownership == BucketOwnerPreferred || b.GetEffectiveOwner(writer) == b.Owner))
 }
 
 // HasSamePermissions reports whether two states of a bucket have the same ACL, policy, public access block, ownership controls

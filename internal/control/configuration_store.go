@@ -165,7 +165,7 @@ func (s *ConfigurationStore) needsRewrite(next *Configuration) bool {
 	saved := s.saved.Configuration
 	return saved == nil || saved.getLineage() != next.getLineage() || next.HasDivergedFrom(saved) || saved.CatalogRevision < next.historyStart ||
 		s.saved.CatalogFile.EstimatedSize > 2*next.totals.size+catalogFileSlack || len(s.saved.CatalogFile.PartOffsets) >= maxCatalogPartCount ||
-		saved.HasPlaintextSecrets() && !next.HasPlaintextSecrets()
+		(saved.HasPlaintextSecrets() && !next.HasPlaintextSecrets())
 }
 
 // removeParts includes those that an interrupted save has left.

@@ -82,7 +82,7 @@ func TestRestartDoesNotRewriteAnEncryptedCatalog(t *testing.T) {
 		require.Value(store.LoadConfiguration())
 		s.createBucket(fmt.Sprint("added", index))
 		require.NoError(t, store.SaveConfiguration(s.Configuration))
-		if stored := store.saved.CatalogFile; len(stored.PartOffsets) != index || index > 0 && stored.getPartLength(index) > 1000 {
+		if stored := store.saved.CatalogFile; len(stored.PartOffsets) != index || (index > 0 && stored.getPartLength(index) > 1000) {
 			t.Errorf("after start %d the catalog file is %+v, expected a further part with one row", index, stored)
 		}
 	}

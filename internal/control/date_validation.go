@@ -111,7 +111,7 @@ func (c *Configuration) mayLackCollectedDate(epoch object.Epoch, date time.Time)
 		return false
 	}
 	for index, record := range c.Epochs {
-		if record.Epoch == epoch && !date.After(record.ActivatedAt.Add(clockOffsetMargin)) || c.mayRepeatDate(index, epoch, date) {
+		if (record.Epoch == epoch && !date.After(record.ActivatedAt.Add(clockOffsetMargin))) || c.mayRepeatDate(index, epoch, date) {
 			return true
 		}
 	}

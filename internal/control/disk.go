@@ -41,7 +41,7 @@ func (c *Configuration) FindDisk(id topology.DiskID) *Disk {
 func (c *Configuration) ListEvacuatingDisks() []topology.DiskID {
 	var ids []topology.DiskID
 	for _, d := range c.Disks {
-		if d.State == DiskRetiring || d.State == DiskActive && slices.Contains(c.Leaving, d.ID.GetNode()) {
+		if d.State == DiskRetiring || (d.State == DiskActive && slices.Contains(c.Leaving, d.ID.GetNode())) {
 			ids = append(ids, d.ID)
 		}
 	}
@@ -79,7 +79,7 @@ func (r RegisterDisks) apply(c *Configuration, _ time.Time) error {
 		}
 		added.State = cmp.Or(added.State, cmp.Or(c.FindDisk(added.ID), &Disk{State: DiskActive}).State)
 		disks = append(slices.DeleteFunc(disks, func(d Disk) bool {
-			return d.ID == added.ID || d.ID.GetNode() == node && d.Directory == added.Directory
+			return d.ID == added.ID || (d.ID.GetNode() == node && d.Directory == added.Directory)
 		}), added)
 	}
 	sortDisks(disks)

@@ -141,7 +141,7 @@ func (r RecoverBuckets) PlanCommands(next *Configuration) (commands []Command, i
 	isComplete, r.Buckets = true, slices.Clone(r.Buckets)
 	for index, bucket := range r.Buckets {
 		current, isNew := next.FindBucketByID(bucket.ID), r.isNewBucket(next, bucket.ID)
-		if isNew && next.GetBucket(bucket.Name) != nil || current != nil && current.Name != bucket.Name {
+		if (isNew && next.GetBucket(bucket.Name) != nil) || (current != nil && current.Name != bucket.Name) {
 			// This revision is above every change in the replaced group, and below every change in a later one.
 			r.Buckets[index] = new(*bucket)
 			r.Buckets[index].blockPublicAccess(uint64(r.Generation) * forcedRevisionGap)

@@ -53,7 +53,7 @@ func (s *ImportSource) DecryptSecret(secretsKey *pki.SecretsKey) (string, error)
 func (s *ImportSource) Validate() error {
 	size := len(s.Endpoint) + len(s.Region) + len(s.Bucket) + len(s.AccessKeyID) + len(s.EncryptedSecret) + len(s.AuthorityPEM) + len(fmt.Sprint(s.Grantees))
 	switch endpoint, err := url.Parse(s.Endpoint); {
-	case err != nil || endpoint.Hostname() == "" || s.Endpoint != "http://"+endpoint.Host && s.Endpoint != "https://"+endpoint.Host:
+	case err != nil || endpoint.Hostname() == "" || (s.Endpoint != "http://"+endpoint.Host && s.Endpoint != "https://"+endpoint.Host):
 		return newInvalidError("the endpoint must have the form http://HOST[:PORT] or https://HOST[:PORT]")
 	case s.Bucket == "" || strings.ContainsAny(s.Bucket, "/?#%"):
 		return newInvalidError("%q is not the name of a source bucket", s.Bucket)

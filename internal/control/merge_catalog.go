@@ -93,7 +93,7 @@ func (c *Configuration) listLostRows(next *Configuration) (rows []lostRow) {
 			if current := next.FindBucketByID(row.Bucket.ID); current == nil || new(*current).mergeSettings(row.Bucket) {
 				rows = append(rows, lostRow{Row: row, Owner: c.GetUser(row.Bucket.Owner)})
 			}
-		case !next.hasValueOf(row) || row.User != nil && next.mergeUser(row.User) != nil:
+		case !next.hasValueOf(row) || (row.User != nil && next.mergeUser(row.User) != nil):
 			rows = append(rows, lostRow{Row: row})
 		}
 	}

@@ -193,7 +193,7 @@ func TestRepeatedDeletionUndoesNoLaterChange(t *testing.T) {
 			s.applyCommands(makeChange(reference))
 			s.recoverChanges(replaced.Configuration)
 			bucket := s.GetBucket("photos")
-			hasExpectedRules := description == "CORS" && len(bucket.CORS) == 1 && bucket.CORS[0].ID == "later" || description != "CORS" && bucket.CORS == nil
+			hasExpectedRules := (description == "CORS" && len(bucket.CORS) == 1 && bucket.CORS[0].ID == "later") || (description != "CORS" && bucket.CORS == nil)
 			if !hasExpectedRules || len(s.ListRevivedBuckets(true)) != 1 || !bucket.PublicAccessBlock.RestrictsBuckets || s.NeedsCreationConfirmation(bucket) != (description != "creation") {
 				t.Errorf("%s, isBeforeMerge=%t: the bucket is %+v, expected it to be kept with only the later change", description, isBeforeMerge, bucket)
 			}

@@ -42,13 +42,13 @@ func (c *Configuration) hasBeenPromotedSince(replaced *Configuration, site topol
 	isLater := func(record EpochRecord) bool {
 		return record.Epoch > replaced.Epoch && record.Reason != ReasonSkipped && topology.GetOwner(record.Epoch) == site
 	}
-	return slices.ContainsFunc(c.Epochs, isLater) || c.Pending != nil && isLater(*c.Pending)
+	return slices.ContainsFunc(c.Epochs, isLater) || (c.Pending != nil && isLater(*c.Pending))
 }
 
 // mergeShard takes the placement of shard from other if that has the later restore, or else the later change.
 func (c *Cluster) mergeShard(other *Cluster, shard topology.ShardID, hasLaterChange bool) {
 	switch order := cmp.Compare(other.Restores[shard].Incarnation, c.Restores[shard].Incarnation); {
-	case order > 0 || order == 0 && hasLaterChange:
+	case order > 0 || (order == 0 && hasLaterChange):
 		c.moveShard(shard, other.Departing[shard], other.Placement[shard])
 		if slices.Contains(other.Repairing, shard) {
 			c.Repairing = append(c.Repairing, shard)

@@ -32,7 +32,7 @@ func (r RegisterCertificates) apply(c *Configuration, now time.Time) error {
 	latest := c.listLatestCertificates()
 	c.OperatorCertificates = slices.DeleteFunc(c.OperatorCertificates, func(certificate pki.OperatorIdentity) bool {
 		isLatest := slices.ContainsFunc(latest, certificate.HasSameSerial)
-		return certificate.IsRevokedBy(c.CertificateRevocations...) || certificate.ExpiresAt.Before(now) && !isLatest
+		return certificate.IsRevokedBy(c.CertificateRevocations...) || (certificate.ExpiresAt.Before(now) && !isLatest)
 	})
 	if len(c.OperatorCertificates) > maxCertificateCount {
 		return newInvalidError("the limit of %d registered certificates is reached", maxCertificateCount)

@@ -58,7 +58,7 @@ func (c *Configuration) hasBucketChanged(reference BucketReference, origin Origi
 		return false
 	}
 	owner := c.GetUser(row.Bucket.Owner)
-	return row.Revision > origin.CatalogRevision || owner != nil && owner.Revisions.Suspension > origin.CatalogRevision
+	return row.Revision > origin.CatalogRevision || (owner != nil && owner.Revisions.Suspension > origin.CatalogRevision)
 }
 
 func (s SetBucketGrants) isOutdated(c *Configuration, origin Origin) bool {

@@ -19,7 +19,7 @@ type BucketSize struct {
 
 // Reaches reports whether the usage s leaves no room under quota.
 func (s BucketSize) Reaches(quota BucketSize) bool {
-	return quota.Bytes > 0 && s.Bytes >= quota.Bytes || quota.Objects > 0 && s.Objects >= quota.Objects
+	return (quota.Bytes > 0 && s.Bytes >= quota.Bytes) || (quota.Objects > 0 && s.Objects >= quota.Objects)
 }
 
 // HasReachedQuota reports whether the bucket refuses uploads.

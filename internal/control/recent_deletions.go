@@ -24,7 +24,7 @@ type recentDeletion struct {
 
 // addBucket returns r with a bucket that was deleted at now, when the latest known date was latestDate. It does not modify r.
 func (r RecentDeletions) addBucket(name string, latestDate int64, now time.Time) RecentDeletions {
-	for len(r.Buckets) >= maxRecentDeletions || len(r.Buckets) > 0 && hasEveryClockPassed(r.Buckets[0].LastDate, now) {
+	for len(r.Buckets) >= maxRecentDeletions || (len(r.Buckets) > 0 && hasEveryClockPassed(r.Buckets[0].LastDate, now)) {
 		r.EvictedDate, r.Buckets = max(r.EvictedDate, r.Buckets[0].LastDate), r.Buckets[1:]
 	}
 	lastDate := max(latestDate, now.Add(lateDateMargin).Unix()) // The margin is for dates that no shard has recorded.

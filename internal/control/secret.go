@@ -45,7 +45,7 @@ type EncryptSecrets struct {
 }
 
 func (e EncryptSecrets) apply(c *Configuration, _ time.Time) error {
-	if e.SecretsKeyID == "" || c.SecretsKeyID != "" && c.SecretsKeyID != e.SecretsKeyID {
+	if e.SecretsKeyID == "" || (c.SecretsKeyID != "" && c.SecretsKeyID != e.SecretsKeyID) {
 		return newSecretsKeyError(e.SecretsKeyID, c)
 	}
 	c.SecretsKeyID = e.SecretsKeyID

@@ -23,7 +23,7 @@ func (u UndrainedKeys) IsEmpty() bool { return !u.IsWholeBucket && len(u.hashes)
 
 // ContainsKey reports whether an undrained epoch may have changed the object that key belongs to.
 func (u UndrainedKeys) ContainsKey(key object.Key) bool {
-	return u.IsWholeBucket || len(u.hashes) > 0 && slices.Contains(u.hashes, object.HashName(key.GetObjectKey().Name))
+	return u.IsWholeBucket || (len(u.hashes) > 0 && slices.Contains(u.hashes, object.HashName(key.GetObjectKey().Name)))
 }
 
 // Equal reports whether u and other contain the same objects.

@@ -56,7 +56,7 @@ func (s *MachineState) ListNewShards(site topology.Site) (shards []multiraft.Gro
 func (c *Configuration) AddStandbyWatermarks(areWatermarksLost bool) {
 	standby := c.GetPrimary().GetPeer()
 	// A deployment reaches release.VersionKeyUnits only after the nodes of both clusters have run.
-	hasRun := areWatermarksLost && c.ClusterVersion >= release.VersionKeyUnits || c.Clusters[standby].Incarnation > 1
+	hasRun := (areWatermarksLost && c.ClusterVersion >= release.VersionKeyUnits) || c.Clusters[standby].Incarnation > 1
 	if hasRun && !c.Clusters[standby].Rebuilding {
 		c.SeedWatermarks = c.SeedWatermarks.MergeWatermarks(c.getImpliedWatermarks(standby))
 	}

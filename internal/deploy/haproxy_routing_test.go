@@ -77,7 +77,7 @@ func (c *routedCluster) computeHint(key string) routehint.Hint {
 
 func (c *routedCluster) serveRequest(node topology.NodeID, writer http.ResponseWriter, request *http.Request) {
 	key := request.URL.Query().Get("key")
-	if key == "" && uint32(node) == c.unhealthyNode.Load() || key != "" && uint32(node) == c.refusingNode.Load() {
+	if (key == "" && uint32(node) == c.unhealthyNode.Load()) || (key != "" && uint32(node) == c.refusingNode.Load()) {
 		writer.WriteHeader(http.StatusServiceUnavailable)
 	}
 	if key == blockedKey {

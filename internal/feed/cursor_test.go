@@ -37,7 +37,7 @@ func TestParseCursorChecksWhatFollowsAValidChecksum(t *testing.T) {
 		data = data[:rapid.IntRange(1, len(data)-checksumLength).Draw(t, "length")]
 		data[rapid.IntRange(0, len(data)-1).Draw(t, "index")] = rapid.Byte().Draw(t, "value")
 		cursor, err := ParseCursor(base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(data, object.ComputeCRC(data))))
-		if err != nil && !errors.Is(err, ErrInvalidCursor) || err == nil && (len(cursor.Shards) == 0 || cursor.Inventory.RemainingCount > len(cursor.Shards)) {
+		if (err != nil && !errors.Is(err, ErrInvalidCursor)) || (err == nil && (len(cursor.Shards) == 0 || cursor.Inventory.RemainingCount > len(cursor.Shards))) {
 			t.Fatalf("the result is %+v with error %v", cursor, err)
 		}
 	})

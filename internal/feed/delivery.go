@@ -30,7 +30,7 @@ func (s *State) FindDelivery(target string) Delivery {
 
 // RecordDelivery stores delivery, unless it is a delayed one of an earlier primary or of earlier rules.
 func (s *State) RecordDelivery(delivery Delivery) {
-	if stored := s.FindDelivery(delivery.Target); delivery.Revision > stored.Revision || delivery.Revision == stored.Revision && delivery.Epoch >= stored.Epoch {
+	if stored := s.FindDelivery(delivery.Target); delivery.Revision > stored.Revision || (delivery.Revision == stored.Revision && delivery.Epoch >= stored.Epoch) {
 		s.Deliveries = append(slices.DeleteFunc(slices.Clone(s.Deliveries), func(other Delivery) bool { return other.Target == delivery.Target }), delivery)
 	}
 }

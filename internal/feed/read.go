@@ -151,5 +151,5 @@ func (q *Query) selectsEntry(entry *Entry) bool {
 		return entry.Kind != KindErased
 	}
 	name := entry.Key.GetObjectKey().Name
-	return strings.HasPrefix(name, q.Prefix) || entry.Kind == KindPurge && strings.HasPrefix(q.Prefix, name)
+	return strings.HasPrefix(name, q.Prefix) || (entry.Kind == KindPurge && strings.HasPrefix(q.Prefix, name))
 }

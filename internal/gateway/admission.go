@@ -152,7 +152,7 @@ func (g *Gateway) CheckUpload(user object.UserID, size int64) error {
 }
 
 func (a *admission) checkUpload(user object.UserID, size int64) error {
-	if size > object.MaxSmallBodySize && (a.uploads.IsFull() && !a.largeUploads.IsLightUser(user) || a.requests.isRefusingUploads(user)) {
+	if size > object.MaxSmallBodySize && ((a.uploads.IsFull() && !a.largeUploads.IsLightUser(user)) || a.requests.isRefusingUploads(user)) {
 		return a.refuseRequest()
 	}
 	return nil

@@ -162,7 +162,7 @@ func (s *chunkSource) extendChunk(chunk []byte, size int) (_ []byte, err error) 
 // finishChunk accounts for a chunk whose read began at start and ended with err.
 func (s *chunkSource) finishChunk(chunk []byte, start time.Time, err error) ([]byte, error) {
 	s.offset, s.readTime = s.offset+int64(len(chunk)), time.Since(start)
-	s.isComplete = s.offset == s.body.Size || s.body.Size == UnknownSize && errors.Is(err, io.EOF)
+	s.isComplete = s.offset == s.body.Size || (s.body.Size == UnknownSize && errors.Is(err, io.EOF))
 	switch {
 	case errors.Is(err, io.ErrUnexpectedEOF), errors.Is(err, io.EOF) && !s.isComplete:
 		return nil, ErrIncompleteBody

@@ -117,7 +117,7 @@ func (g *Gateway) revalidateBucket(ctx context.Context, bucket Bucket, checksVer
 		return err
 	}
 	current, err := g.refreshBucket(ctx, bucket.Name)
-	if err == nil && (current.ID != bucket.ID || checksVersioning && current.Versioning != bucket.Versioning || !current.HasSamePermissions(bucket.Bucket)) {
+	if err == nil && (current.ID != bucket.ID || (checksVersioning && current.Versioning != bucket.Versioning) || !current.HasSamePermissions(bucket.Bucket)) {
 		return ErrBucketChanged
 	}
 	return err

@@ -39,7 +39,7 @@ func (g *Gateway) ConfirmBucket(ctx context.Context, bucket Bucket) error {
 // answer about bucket, which is nil for a missing one, could reveal.
 func (g *Gateway) fenceDeletions(ctx context.Context, configuration *control.Configuration, bucket *control.Bucket) error {
 	for _, cluster := range topology.Clusters {
-		isServing := cluster == g.site || configuration.Forwarding && cluster == configuration.GetPrimary()
+		isServing := cluster == g.site || (configuration.Forwarding && cluster == configuration.GetPrimary())
 		if !isServing {
 			continue
 		}

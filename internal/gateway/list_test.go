@@ -19,7 +19,7 @@ func (h *harness) listAll(query ListQuery) (names []string) {
 		for _, listed := range page.Objects {
 			pageNames = append(pageNames, listed.Name)
 		}
-		if page.IsTruncated && len(pageNames) != query.Limit || len(pageNames) == 0 {
+		if (page.IsTruncated && len(pageNames) != query.Limit) || len(pageNames) == 0 {
 			h.t.Fatalf("page after %q has %d entries with limit %d", query.StartAfter, len(pageNames), query.Limit)
 		}
 		if names = append(names, slices.Sorted(slices.Values(pageNames))...); !page.IsTruncated {

@@ -37,7 +37,7 @@ type overloadDetector struct {
 // observeDemand updates isOverloaded and sustainedLimit. completedCost is cumulative.
 func (d *overloadDetector) observeDemand(now time.Time, demand, completedCost int64, hasWaiters, isShared bool) {
 	elapsed, cost := now.Sub(d.intervalStartedAt), completedCost-d.completedAtLastStart
-	if elapsed >= rateInterval && cost > 0 || elapsed >= burstTimeout {
+	if (elapsed >= rateInterval && cost > 0) || elapsed >= burstTimeout {
 		rate := math.Inf(1)
 		// A stall has no rate, and neither has an interval in which the node was mostly not busy.
 		if elapsed < burstTimeout {
@@ -53,7 +53,7 @@ func (d *overloadDetector) observeDemand(now time.Time, demand, completedCost in
 		d.lastExcessAt = now
 		// An older limit was measured before a stall.
 		isLimitCurrent := now.Sub(d.intervalStartedAt) < rateInterval
-		d.isOverloaded = d.isOverloaded || hasWaiters || isLimitCurrent && now.Sub(d.burstStartedAt) > burstTimeout
+		d.isOverloaded = d.isOverloaded || hasWaiters || (isLimitCurrent && now.Sub(d.burstStartedAt) > burstTimeout)
 	}
 }
 

@@ -71,7 +71,7 @@ func (write *pendingWrite) setEditRules(lease Lease) error {
 	write.IsACLDocument = edit.IsACLDocument && write.ClusterVersion >= release.VersionSettledKeys
 	mayBeStale := lease.Undrained && (write.found == nil || write.found.Content.GetOrigin().Epoch < lease.Epoch)
 	write.Registers, write.EditFlags, acl.Delegation = edit.Registers, 0, nil
-	if edit.IsBound || mayBeStale && edit.Restricted != 0 && write.selfCopy == nil && !write.hasVersionID {
+	if edit.IsBound || (mayBeStale && edit.Restricted != 0 && write.selfCopy == nil && !write.hasVersionID) {
 		write.EditFlags |= shard.EditBound
 	}
 	if edit.Registers.Has(object.HeadersRegister) {

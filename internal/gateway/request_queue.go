@@ -103,7 +103,7 @@ func (q *requestQueue) computeWriteCost(inlineSize int) int64 {
 // A user's listings have their own account, so that its reads and writes neither wait behind them nor are refused with them.
 func (q *requestQueue) beginRequest(ctx context.Context, user object.UserID, cost int64, isListing bool) (request admittedRequest, isAdmitted bool) {
 	q.users.recordUser(user)
-	if q.isOverloaded.Load() || q.isExceeded.Load() || q.getDemand() >= minSustainedCost || cost == 0 && q.pendingCount.Load() >= minUploadCount {
+	if q.isOverloaded.Load() || q.isExceeded.Load() || q.getDemand() >= minSustainedCost || (cost == 0 && q.pendingCount.Load() >= minUploadCount) {
 		q.users.queryPeers(user)
 		q.updateLimit(time.Time{})
 	}

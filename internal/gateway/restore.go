@@ -171,7 +171,7 @@ func (g *Gateway) readRestorationSource(ctx context.Context, bucket Bucket, requ
 		}
 	}
 	retained, retainedError := g.readRetained(ctx, topology.GetOwner(request.Epoch), bucket.makeKey(request.Key).MakeVersionKey(id), request.Epoch, object.Version{})
-	if !bucket.IsVersioned() || retainedError != nil && !errors.Is(retainedError, errNotRetained) {
+	if !bucket.IsVersioned() || (retainedError != nil && !errors.Is(retainedError, errNotRetained)) {
 		return retained, retainedError
 	}
 	version, err := g.findVersionOfEpoch(ctx, bucket, request.Key, request.Epoch, id)

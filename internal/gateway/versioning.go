@@ -76,7 +76,7 @@ func (g *Gateway) MayHaveVersions(bucket Bucket) bool {
 func (g *Gateway) commitToVersion(ctx context.Context, bucket Bucket, write *pendingWrite, id object.VersionID) (WriteResult, error) {
 	name := write.Key.Name
 	write.hasVersionID = id != object.CurrentVersionID
-	if write.hasVersionID && (!bucket.isOnlyVersion(id) || write.Operation == shard.OperationDelete && g.MayHaveVersions(bucket)) {
+	if write.hasVersionID && (!bucket.isOnlyVersion(id) || (write.Operation == shard.OperationDelete && g.MayHaveVersions(bucket))) {
 		write.Key, write.Versioning = write.Key.MakeVersionKey(id), shard.VersioningExact
 	}
 	bucket.namesNullVersion = id == object.NullVersionID

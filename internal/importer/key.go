@@ -151,7 +151,7 @@ func compareKey(bucket gateway.Bucket, key *sourceKey, state *shard.ImportState)
 	switch {
 	case len(state.Versions) == 0:
 		report.Outcome = OutcomeSkipped
-	case len(unmatched) > 0 || len(state.Versions) < len(key.Versions) && !state.MayLackVersions:
+	case len(unmatched) > 0 || (len(state.Versions) < len(key.Versions) && !state.MayLackVersions):
 		report.Outcome = OutcomeDifferent
 		report.Reason = fmt.Sprintf("%d of the source's %d versions match the %d imported ones", len(state.Versions)-len(unmatched), len(key.Versions), len(state.Versions))
 	case state.HasUserChange:
@@ -162,5 +162,5 @@ func compareKey(bucket gateway.Bucket, key *sourceKey, state *shard.ImportState)
 
 func (v *sourceVersion) isImportedAs(imported *shard.ImportedVersion) bool {
 	return v.getFlags() == imported.Info.Flags && (imported.ModifiedAt == 0 || imported.ModifiedAt == v.ModifiedAt) &&
-		(v.IsDeleteMarker || v.ETag == imported.ETag && v.Size == imported.Size)
+		(v.IsDeleteMarker || (v.ETag == imported.ETag && v.Size == imported.Size))
 }

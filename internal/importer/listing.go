@@ -107,7 +107,7 @@ func (l *listing) readKeys(ctx context.Context) (keys []sourceKey, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if page.IsTruncated && (nextKey == "" || nextKey == l.query.Get("key-marker") && page.NextVersionIDMarker == l.query.Get("version-id-marker")) {
+	if page.IsTruncated && (nextKey == "" || (nextKey == l.query.Get("key-marker") && page.NextVersionIDMarker == l.query.Get("version-id-marker"))) {
 		return nil, fmt.Errorf("%w: a truncated listing has no new marker", errSourceFailed)
 	}
 	last := l.partial
@@ -120,7 +120,7 @@ func (l *listing) readKeys(ctx context.Context) (keys []sourceKey, err error) {
 		if err != nil {
 			return nil, err
 		}
-		if !version.IsDeleteMarker && entry.XMLName.Local != "Version" || name == l.startAfter {
+		if (!version.IsDeleteMarker && entry.XMLName.Local != "Version") || name == l.startAfter {
 			continue
 		}
 		if version.ID == "" {

@@ -57,7 +57,7 @@ func (c *blobCollector) dropBlobs(ctx context.Context, releasedTimeout, stagedTi
 		}
 		activities[blob.Anchor] = blobActivity{chunkCount: activities[blob.Anchor].chunkCount, idleSince: previous.idleSince}
 		idleTime := now.Sub(previous.idleSince)
-		if idleTime > stagedTimeout || blob.IsReleased && idleTime > releasedTimeout {
+		if idleTime > stagedTimeout || (blob.IsReleased && idleTime > releasedTimeout) {
 			idle = append(idle, blob)
 		}
 	}

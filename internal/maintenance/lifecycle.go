@@ -113,7 +113,7 @@ func (l *lifecycleScanner) scanBucket(ctx context.Context, id object.BucketID) e
 		}
 		bucket := configuration.FindBucketByID(id)
 		// A stale version would make the one beneath it noncurrent. Without versioning, expiring a stale object only repeats its delete.
-		if bucket == nil || bucket.Versioning != "" && bucket.CreationEpoch < l.findUnreconciledEpoch(configuration) {
+		if bucket == nil || (bucket.Versioning != "" && bucket.CreationEpoch < l.findUnreconciledEpoch(configuration)) {
 			return nil
 		}
 		if undrainedKeys := configuration.FindUndrainedKeys(bucket); l.scans[id] == nil || l.scans[id].isOutdated(bucket, undrainedKeys) {

@@ -110,7 +110,7 @@ func (r *Runner[W]) reconcileWorkers() {
 	}
 	for id, running := range r.workers {
 		status := running.leader.Group.GetStatus()
-		if !status.IsLeader || status.Term != running.leader.Term || r.options.IsOutdated != nil && r.options.IsOutdated(running.worker) {
+		if !status.IsLeader || status.Term != running.leader.Term || (r.options.IsOutdated != nil && r.options.IsOutdated(running.worker)) {
 			running.cancel()
 			delete(r.workers, id)
 		}

@@ -20,7 +20,7 @@ type absenceReport struct {
 }
 
 func (a absenceReport) isAfter(other absenceReport) bool {
-	return a.term > other.term || a.term == other.term && a.tick > other.tick
+	return a.term > other.term || (a.term == other.term && a.tick > other.tick)
 }
 
 // maxReportAge is how long after an absenceReport its receiver counts as following a leader.
@@ -84,7 +84,7 @@ func (r *replica) recordAbsences() {
 			continue
 		}
 		// After an inactive quorum a follower may have restarted. Its watermark must then pass the log that it stopped with.
-		if peer.progress.Match == r.leader.lastIndex || wasQuorumInactive && !r.group.id.IsControl() {
+		if peer.progress.Match == r.leader.lastIndex || (wasQuorumInactive && !r.group.id.IsControl()) {
 			r.proposeEmptyEntry() // It raises the other replicas' watermarks above the voter's log, even if the group is idle.
 		}
 		absent = append(absent, voter)
@@ -119,7 +119,7 @@ func (r *replica) handleAbsenceReport(report absenceReport) {
 func (r *replica) hasCurrentQuorum(voters membership, committed EntryID) bool {
 	return voters.hasQuorum(func(voter topology.NodeID) bool {
 		reply, hasReplied := r.confirmation.replies[voter]
-		return voter == r.self || hasReplied && (findLater(reply.last, reply.detachedLast).reaches(committed) || r.hasStoppedIdleWith(reply, committed))
+		return voter == r.self || (hasReplied && (findLater(reply.last, reply.detachedLast).reaches(committed) || r.hasStoppedIdleWith(reply, committed)))
 	})
 }
 

@@ -41,7 +41,7 @@ func (r *replica) isStoredByQuorum(id EntryID) bool {
 		reply := r.confirmation.replies[voter]
 		// A later leader may have overwritten the entry, and a recovering replica reports entries that it lacks.
 		isInLog := reply.last.reaches(id) && reply.last.Term <= max(last.Term, id.Term) && !reply.isRecovering
-		return voter == r.self && last.reaches(id) || isInLog || reply.detachedLast.reaches(id)
+		return (voter == r.self && last.reaches(id)) || isInLog || reply.detachedLast.reaches(id)
 	})
 }
 
@@ -60,7 +60,7 @@ func (r *replica) truncateAtUnprovenEntry(entries []raftpb.Entry) []raftpb.Entry
 // defersElection leaves the election to a replica that has intact copies of the damaged entries, or discards them.
 func (r *replica) defersElection() bool {
 	_, hasUnprovenEntry := r.findUnprovenEntry()
-	return hasUnprovenEntry || r.leaderlessTicks < electionDeferralTicks && len(r.listDamagedEntries()) > 0
+	return hasUnprovenEntry || (r.leaderlessTicks < electionDeferralTicks && len(r.listDamagedEntries()) > 0)
 }
 
 // getReportedLast returns the entry that the replica's peers must reach before they vote. It omits a damaged entry

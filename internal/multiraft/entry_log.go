@@ -74,7 +74,7 @@ func (l *entryLog) getEntry(index uint64) *logEntry {
 
 func (l *entryLog) contains(id EntryID) bool {
 	entry := l.getEntry(id.Index)
-	return id == l.base || entry != nil && entry.term == id.Term
+	return id == l.base || (entry != nil && entry.term == id.Term)
 }
 
 // findLastMembershipChange returns the index of the last retained membership change at or below maxIndex, or zero.

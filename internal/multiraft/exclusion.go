@@ -218,7 +218,7 @@ func (r *replica) isStillLagging(voter topology.NodeID) bool {
 		requiredIndex = r.log.getLastIndex()
 	}
 	return r.mayHoldCommands(gate.acknowledgedIndex+1, requiredIndex) || r.isLateAndRedundant(voter) ||
-		r.isStillSlow(voter) && r.loop.tick-gate.markTick < slowExclusionTicks
+		(r.isStillSlow(voter) && r.loop.tick-gate.markTick < slowExclusionTicks)
 }
 
 // hasCommittedCommands reports whether voter has every committed command. An entry of this term follows those that earlier leaders committed.

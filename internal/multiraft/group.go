@@ -113,7 +113,7 @@ func (g *Group) Propose(data []byte, done func(result any, err error)) {
 // AcceptsWrites reports whether the replica may propose a command that issues versions for a gateway, if it leads.
 func (g *Group) AcceptsWrites() bool {
 	// SetNewShards precedes ConfirmWatermarks, so IsNewShard is valid only after AreWatermarksChecked.
-	return g.id.IsControl() || g.host.AreWatermarksChecked() && !g.IsNewShard()
+	return g.id.IsControl() || (g.host.AreWatermarksChecked() && !g.IsNewShard())
 }
 
 // IsNewShard reports whether Propose fails because of Host.SetNewShards. Commit, which serves no user's write, is unaffected.
@@ -192,7 +192,7 @@ func (g *Group) enqueueProposal(next proposal) (isFull, isWaiting bool, err erro
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if g.leaderTerm == 0 || next.term != AnyTerm && next.term != g.leaderTerm {
+	if g.leaderTerm == 0 || (next.term != AnyTerm && next.term != g.leaderTerm) {
 		return false, false, ErrNotLeader
 	}
 	byteLimit := int64(maxOutstandingBytes)
@@ -277,7 +277,7 @@ func (g *Group) enqueueRead(done func(error)) (shouldWake bool, err error) {
 func (g *Group) takeProposals(inFlight entryCounts, isDue bool, tick int) (users, background []proposal, isWaiting bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if g.inFlight = inFlight; isDue && g.admitsUserEntryLocked() || g.fillsEntryLocked() {
+	if g.inFlight = inFlight; (isDue && g.admitsUserEntryLocked()) || g.fillsEntryLocked() {
 		users, g.lastUserTick = g.takeUsersLocked(g.countFittingLocked()), tick
 		g.inFlight.freeBytes -= sumCommandBytes(users)
 	}
@@ -293,7 +293,7 @@ func (g *Group) takeBackgroundSliceLocked(tick int) (slice []proposal) {
 	if g.hasUsers.Store(tick-g.lastUserTick <= userIdleTicks); !g.hasUsers.Load() {
 		minBytes = maxEntryBytes
 	}
-	for byteCount := 0; g.background.Len() > 0 && (byteCount < minBytes || byteCount < maxBackgroundSliceBytes && len(slice) < commandLimit); {
+	for byteCount := 0; g.background.Len() > 0 && (byteCount < minBytes || (byteCount < maxBackgroundSliceBytes && len(slice) < commandLimit)); {
 		next := g.background.Pop()
 		slice, byteCount = append(slice, next), byteCount+len(next.data)
 	}

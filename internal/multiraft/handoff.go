@@ -34,7 +34,7 @@ func (h *Host) YieldControlLeadership(duration time.Duration) {
 
 func (r *replica) isHandingOff() bool {
 	host := r.group.host
-	return host.isHandingOff.Load() || r.group.id.IsControl() && host.getUptime() < time.Duration(host.controlHandoffExpiry.Load())
+	return host.isHandingOff.Load() || (r.group.id.IsControl() && host.getUptime() < time.Duration(host.controlHandoffExpiry.Load()))
 }
 
 // getAdvertisedIndex returns the applied index that the replica reports to its leader. During a

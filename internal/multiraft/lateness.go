@@ -45,7 +45,7 @@ func (m *latenessMeter) endTick() {
 	default:
 		m.score, m.idleTickCount = max(m.score-2, 0), 0
 	}
-	m.isConsistentlyLate = m.score == maxLatenessScore || m.isConsistentlyLate && m.score > 0
+	m.isConsistentlyLate = m.score == maxLatenessScore || (m.isConsistentlyLate && m.score > 0)
 	m.latenessSum, m.toleranceSum = 0, 0
 }
 

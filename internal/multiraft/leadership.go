@@ -230,7 +230,7 @@ func (r *replica) listTransferTargets() []topology.NodeID {
 	switch {
 	case r.applied.membership.isOutgoing(r.self):
 		return r.applied.membership.voters
-	case isStalled && !r.isQuorumSlow() || r.isLeaving() || r.isHandingOff():
+	case (isStalled && !r.isQuorumSlow()) || r.isLeaving() || r.isHandingOff():
 		return r.desiredVoters
 	case r.isWitnessCutOff():
 		return r.desiredVoters
@@ -241,7 +241,7 @@ func (r *replica) listTransferTargets() []topology.NodeID {
 		return r.isActive(node) && r.leader.getFollower(node).requestsLeadership
 	})
 	preferred := r.desiredVoters[max(requester, 0):][:1]
-	if !r.canSupplyFollowers(preferred[0]) || requester < 0 && (r.isNewAfterRestart() || r.isNewAndShipping()) {
+	if !r.canSupplyFollowers(preferred[0]) || (requester < 0 && (r.isNewAfterRestart() || r.isNewAndShipping())) {
 		return nil
 	}
 	return preferred

@@ -236,7 +236,7 @@ func (l *loop) handleFrame(frame receivedFrame) {
 			return
 		}
 		replica := l.replicasByID[item.group]
-		if replica == nil || replica.state.isStale && item.kind != itemProbeReply || replica.snapshot.isInstalling {
+		if replica == nil || (replica.state.isStale && item.kind != itemProbeReply) || replica.snapshot.isInstalling {
 			continue
 		}
 		switch item.kind {

@@ -49,7 +49,7 @@ func (r *replica) mayLackCommittedTail(summary replySummary) bool {
 		held = findLater(held, reply.detachedLast)
 	}
 	hasLostTail := func(voter topology.NodeID) bool {
-		return voter == r.self && held.isBefore(r.salvage.lostLast) || held.isBefore(r.confirmation.replies[voter].lostLast)
+		return (voter == r.self && held.isBefore(r.salvage.lostLast)) || held.isBefore(r.confirmation.replies[voter].lostLast)
 	}
 	if countNodes(summary.membership.voters, hasLostTail) == 0 || !r.group.host.hasExtendedFormats() {
 		return false

@@ -71,7 +71,7 @@ func (r *replica) handleStorageAppend(message *raftpb.Message) {
 	}
 	// A new commit index alone is not written: the next record carries it. A control replica
 	// writes it, because a forced failover reads its watermarks after a restart without a leader.
-	needsSave = needsSave || r.group.id.IsControl() && commitIndex > r.hardState.Commit
+	needsSave = needsSave || (r.group.id.IsControl() && commitIndex > r.hardState.Commit)
 	r.hardState.Commit = commitIndex
 	if needsSave {
 		r.saveState()

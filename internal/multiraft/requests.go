@@ -141,7 +141,7 @@ func (r *replica) takeProposals(id EntryID) []proposal {
 			if r.leader != nil {
 				r.leader.window.addCommitted(proposed.userBytes)
 			}
-		case proposed.id.Index == id.Index || proposed.id.Index > id.Index && proposed.id.Term < id.Term:
+		case proposed.id.Index == id.Index || (proposed.id.Index > id.Index && proposed.id.Term < id.Term):
 			// No log can hold both entries, and id is committed.
 			r.group.failProposals(proposed.proposals, ErrNotLeader)
 		default:

@@ -36,7 +36,7 @@ func (r *replica) updateGroupProgress() {
 	for _, node := range slices.Concat(r.applied.membership.voters, r.applied.membership.learners) {
 		peer := r.leader.getFollower(node)
 		match := peer.progress.Match
-		if match > peer.lastMatch || r.isActive(node) && match == r.log.getLastIndex() {
+		if match > peer.lastMatch || (r.isActive(node) && match == r.log.getLastIndex()) {
 			peer.lastMatch, peer.streamingEndTick = match, r.loop.tick+streamingTicks
 		}
 		if current.matchIndex = min(current.matchIndex, match); match < r.log.base.Index {

@@ -56,5 +56,5 @@ func (r *replica) hasRoomFor(message *raftpb.Message) bool {
 		return true
 	}
 	space := r.group.host.options.Log.GetSpace()
-	return space.HasRoomToCatchUp(byteCount) || byteCount <= maxDeleteAppendBytes && space.GetShortage().AdmitsDelete()
+	return space.HasRoomToCatchUp(byteCount) || (byteCount <= maxDeleteAppendBytes && space.GetShortage().AdmitsDelete())
 }

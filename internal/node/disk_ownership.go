@@ -41,5 +41,5 @@ func mayHaveUsedDisk(configuration *control.Configuration, id topology.DiskID, d
 	isDirectoryListed := slices.ContainsFunc(configuration.Disks, func(entry control.Disk) bool {
 		return entry.ID.GetNode() == id.GetNode() && entry.Directory == directory
 	})
-	return configuration.FindDisk(id) != nil || configuration.ClusterVersion < release.VersionKeyUnits && configuration.Revision > control.InitialRevision && !isDirectoryListed
+	return configuration.FindDisk(id) != nil || (configuration.ClusterVersion < release.VersionKeyUnits && configuration.Revision > control.InitialRevision && !isDirectoryListed)
 }

@@ -65,7 +65,7 @@ func (f *Fields) GetLatestVersion() Version {
 func (r *Record) HasUnboundValues() bool {
 	fields := r.Unbound
 	return fields != nil && (len(fields.Headers.Values) > 0 || len(fields.Tags.Values) > 0 || len(fields.Tags.Alternatives) > 0 || len(fields.Tags.ChangedNames) > 0 ||
-		len(fields.ACL.Grants) > 0 && fields.ACL.Delegation == nil)
+		(len(fields.ACL.Grants) > 0 && fields.ACL.Delegation == nil))
 }
 
 // EraseUnboundValues empties the registers of Unbound, which must not be nil, and keeps their versions. It leaves

@@ -88,7 +88,7 @@ func (a *ACL) HasLaterCancellation(other *ACL) bool {
 		return a.IsCancelled()
 	}
 	base, otherBase := &a.Delegation.Base, &other.Delegation.Base
-	return base.Version.After(otherBase.Version) || base.Version == otherBase.Version && base.HasLaterCancellation(otherBase)
+	return base.Version.After(otherBase.Version) || (base.Version == otherBase.Version && base.HasLaterCancellation(otherBase))
 }
 
 // CancelDelegation cancels the edit in r.ACL, which must have a Delegation.
@@ -116,7 +116,7 @@ func (r *Record) HasSameDelegations(other *Record) bool {
 
 // hasSameBases is isEqual, and also compares UnboundBase.
 func (d *Delegation) hasSameBases(other *Delegation) bool {
-	return d.isEqual(other) && (d == nil || d.UnboundBase.Version == other.UnboundBase.Version && d.UnboundBase.Delegation.isEqual(other.UnboundBase.Delegation))
+	return d.isEqual(other) && (d == nil || (d.UnboundBase.Version == other.UnboundBase.Version && d.UnboundBase.Delegation.isEqual(other.UnboundBase.Delegation)))
 }
 
 func (d *Delegation) isEqual(other *Delegation) bool {

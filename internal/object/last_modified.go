@@ -120,7 +120,7 @@ func (r *Record) MergeDates(local, remote *Record) {
 		switch isReplaced := source.Content.Version != r.Content.Version; {
 		case isReplaced && date.Epoch != r.Content.Version.Epoch:
 			merged.Conflict = max(merged.Conflict, date.Time)
-		case !isReplaced && (date.Time > merged.Time || date.Time == merged.Time && date.Epoch > merged.Epoch):
+		case !isReplaced && (date.Time > merged.Time || (date.Time == merged.Time && date.Epoch > merged.Epoch)):
 			merged.Time, merged.Epoch, merged.IsShared = date.Time, date.Epoch, date.IsShared
 		}
 	}
@@ -141,7 +141,7 @@ func (r *Record) MergeDates(local, remote *Record) {
 
 // mayShareSecond reports whether d gives the second of latest, which is not before d, to no content that it validates.
 func (d Date) mayShareSecond(latest int64) bool {
-	return GetNextSecond(d.GetLatest()) <= latest || d.IsShared && (d.Time == 0 || d.Conflict == 0)
+	return GetNextSecond(d.GetLatest()) <= latest || (d.IsShared && (d.Time == 0 || d.Conflict == 0))
 }
 
 // GetNextSecond returns the start of the second after date, in Unix milliseconds, or zero if date is zero.

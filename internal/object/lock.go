@@ -44,7 +44,7 @@ func (h LegalHold) IsValid() bool { return h == LegalHoldOn || h == LegalHoldOff
 // AllowsChange reports whether next may replace r at now, in Unix milliseconds.
 func (r Retention) AllowsChange(next Retention, now int64, bypassesGovernance bool) bool {
 	isExtension := next.Mode == r.Mode && next.Until >= r.Until
-	return isExtension || r.Mode == "" || r.Until <= now || r.Mode == RetentionGovernance && bypassesGovernance
+	return isExtension || r.Mode == "" || r.Until <= now || (r.Mode == RetentionGovernance && bypassesGovernance)
 }
 
 // GetLock returns the zero Lock if c has none.
@@ -57,7 +57,7 @@ func (c *Content) GetLock() Lock {
 
 // AllowsRemoval reports whether the version may be removed at now, in Unix milliseconds. l may be nil.
 func (l *Lock) AllowsRemoval(now int64, bypassesGovernance bool) bool {
-	return l == nil || l.LegalHold != LegalHoldOn && l.Retention.AllowsChange(Retention{}, now, bypassesGovernance)
+	return l == nil || (l.LegalHold != LegalHoldOn && l.Retention.AllowsChange(Retention{}, now, bypassesGovernance))
 }
 
 // GetLatestVersion returns the version of the last edit, or zero. l may be nil.

@@ -123,7 +123,7 @@ func TestMergeInAnyOrderEqualsSequentialReplay(t *testing.T) {
 		}
 		expected := replayWrites(writes)
 		merged.Unbound = nil // No read shows it.
-		if merged.IsVisible() != (expected != nil) || expected != nil && !reflect.DeepEqual(merged, *expected) {
+		if merged.IsVisible() != (expected != nil) || (expected != nil && !reflect.DeepEqual(merged, *expected)) {
 			t.Fatalf("merged %+v, expected %+v", merged, expected)
 		}
 	})

@@ -38,7 +38,7 @@ func (v Version) Compare(other Version) int {
 
 // After reports whether v is strictly higher than other.
 func (v Version) After(other Version) bool {
-	return v.Epoch > other.Epoch || v.Epoch == other.Epoch && v.Sequence > other.Sequence
+	return v.Epoch > other.Epoch || (v.Epoch == other.Epoch && v.Sequence > other.Sequence)
 }
 
 // GetPrevious returns the highest version below v, or zero if v is zero.

@@ -167,7 +167,7 @@ func (k Key) ParseVersionID(text string) (VersionID, error) {
 		return NullVersionID, nil
 	}
 	encoded, err := hex.DecodeString(text)
-	if err != nil || len(encoded) != versionIDSize && len(encoded) != copyIDSize {
+	if err != nil || (len(encoded) != versionIDSize && len(encoded) != copyIDSize) {
 		return VersionID{}, fmt.Errorf("version ID %q is neither %s nor %d or %d hexadecimal digits", text, nullVersionText, 2*versionIDSize, 2*copyIDSize)
 	}
 	crcOffset := len(encoded) - crcSize

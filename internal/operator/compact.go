@@ -88,7 +88,7 @@ func (o *Operator) CompactShard(ctx context.Context, id topology.ShardID, replic
 	for range leaderSearchRounds {
 		for _, node := range replicas {
 			result, err := transport.CallJSON[*ShardCompaction](ctx, o.transport, node, transport.LaneRequest, MethodCompactShard, id)
-			if _, isRefusal := errors.AsType[*transport.Error](err); result != nil || isRefusal && !errors.Is(err, transport.ErrNotSent) {
+			if _, isRefusal := errors.AsType[*transport.Error](err); result != nil || (isRefusal && !errors.Is(err, transport.ErrNotSent)) {
 				return result, err
 			}
 		}

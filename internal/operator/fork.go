@@ -64,7 +64,7 @@ func (o *Operator) findForkBase(ctx context.Context, nodes []topology.NodeID) (f
 	}
 	base.candidates = slices.DeleteFunc(slices.Clone(base.configuration.Nodes), func(node topology.Node) bool {
 		state := states[node.ID]
-		return !slices.Contains(nodes, node.ID) || slices.Contains(base.configuration.Leaving, node.ID) || state != nil && !base.configuration.IncludesState(state)
+		return !slices.Contains(nodes, node.ID) || slices.Contains(base.configuration.Leaving, node.ID) || (state != nil && !base.configuration.IncludesState(state))
 	})
 	base.currentNodes = o.listCurrentNodes(ctx, nodes)
 	return base, nil

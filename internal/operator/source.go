@@ -42,7 +42,7 @@ type sourceReport struct {
 
 // hasLostBodies reports whether the node's replica of shard may have lost bodies. Release 1.1.0 reports only their total.
 func (r *sourceReport) hasLostBodies(shard topology.ShardID) bool {
-	return slices.Contains(r.LostBodyGroups, uint32(shard)) || r.Usage.LostBodies > 0 && len(r.LostBodyGroups) == 0
+	return slices.Contains(r.LostBodyGroups, uint32(shard)) || (r.Usage.LostBodies > 0 && len(r.LostBodyGroups) == 0)
 }
 
 // checkSource returns ErrIncompleteSource unless, within bootTimeout, each of

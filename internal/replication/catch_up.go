@@ -33,7 +33,7 @@ func (w *worker) admitBatch(ctx context.Context, r *round, current pass, positio
 		switch {
 		case r.to-r.from <= maxSteadyRoundLength || r.offeredCount < addedCount:
 			return scheduler.ClassIngest, nil
-		case current == passRecords && time.Since(r.startedAt) >= correctionDeadline || !w.yieldsToDrain(r):
+		case (current == passRecords && time.Since(r.startedAt) >= correctionDeadline) || !w.yieldsToDrain(r):
 			return scheduler.ClassDrain, nil
 		case r.offeredCount < maxSteadyRoundLength+addedCount*yieldingCatchUpPercent/100: // The constant covers the offers in flight.
 			return scheduler.ClassIngest, nil

@@ -40,7 +40,7 @@ func (h *harness) applyWrite(name string, write shard.Write, body []byte) object
 	h.t.Helper()
 	reply := h.sendWrite(name, write, body)
 	isSkipAllowed := reply.Pull == shardrpc.PullSkipped && write.Operation != shard.OperationPut
-	if reply.Status != shard.StatusApplied || reply.Pull != shardrpc.PullNone && !isSkipAllowed {
+	if reply.Status != shard.StatusApplied || (reply.Pull != shardrpc.PullNone && !isSkipAllowed) {
 		h.t.Fatalf("the unconditional write of %q has the reply %+v", name, reply)
 	}
 	return reply.Version

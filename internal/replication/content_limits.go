@@ -48,7 +48,7 @@ func (w *worker) shouldPeerPack(r *request) bool {
 	for index := 1; index < len(r.payload); index++ {
 		bodySize += len(r.payload[index])
 	}
-	return bodySize >= minPackedChunkSize || bodySize >= minPackedBodySize && r.method != methodStageChunk
+	return bodySize >= minPackedChunkSize || (bodySize >= minPackedBodySize && r.method != methodStageChunk)
 }
 
 // newShipmentSlots returns the semaphore of one content pipeline, and a function that enlarges it for the link's round trip.

@@ -54,5 +54,5 @@ func (p *puller) finishLegacyPull(key object.Key, pulled pulledUnit) (isMerged b
 
 func (w *worker) isVersioned(key object.Key) bool {
 	bucket := w.options.GetConfiguration().FindBucketByID(key.Bucket)
-	return !key.IsObject() || bucket != nil && bucket.IsVersioned()
+	return !key.IsObject() || (bucket != nil && bucket.IsVersioned())
 }

@@ -203,7 +203,7 @@ func (w *worker) filterOffers(batch *receivedBatch, data []byte, hasPlaceholder 
 		offer, body := &offers[index], bodies[index]
 		offer.HasBody = offer.HasBody && shortage == segmentlog.ShortageNone // The reserve is for deletes and edits.
 		// A complete offer from the current epoch almost always wins.
-		if content := &offer.Record.Content; content.Version.Epoch < epoch || !offer.HasBody && offer.Packed == nil && !content.Deleted {
+		if content := &offer.Record.Content; content.Version.Epoch < epoch || (!offer.HasBody && offer.Packed == nil && !content.Deleted) {
 			effect, needsWrite, err := w.Shard.EvaluateSingleOffer(batch.merge, offer)
 			if err != nil {
 				return err

@@ -84,7 +84,7 @@ func (m *peerMonitor) isAvailable(id topology.ShardID, replicas []topology.NodeI
 			reachableCount++
 		}
 	}
-	return leaderlessRounds < silentRoundCount || leaderlessRounds < electionRoundCount && 2*reachableCount > len(replicas)
+	return leaderlessRounds < silentRoundCount || (leaderlessRounds < electionRoundCount && 2*reachableCount > len(replicas))
 }
 
 func (s *Service) runPeerMonitor() {

@@ -115,7 +115,7 @@ func splitBodies(offers []shard.Offer, data []byte, hasPlaceholder bool) ([][]by
 			continue
 		}
 		content := &offers[index].Record.Content
-		if content.Size < 0 || content.Size > int64(len(data)) || !hasPlaceholder && object.ComputeCRC(data[:content.Size]) != content.InlineCRC {
+		if content.Size < 0 || content.Size > int64(len(data)) || (!hasPlaceholder && object.ComputeCRC(data[:content.Size]) != content.InlineCRC) {
 			return nil, fmt.Errorf("body of offer %d (%d bytes) does not match its checksum", index, content.Size)
 		}
 		bodies[index], data = data[:content.Size], data[content.Size:]

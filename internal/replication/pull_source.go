@@ -59,7 +59,7 @@ func (w *worker) serveFilter(ctx context.Context, _ *header, payload []byte) (re
 		if err := w.options.Scheduler.RunSlice(ctx, func() error { return cursor.VisitEntries(filterStepLength, addEntry) }); err != nil {
 			return nil, err
 		}
-		if len(prefixes) >= filterStepLength || len(prefixes) > 0 && !cursor.HasMore() {
+		if len(prefixes) >= filterStepLength || (len(prefixes) > 0 && !cursor.HasMore()) {
 			if err := w.offerPrefixTombstones(ctx, prefixes); err != nil {
 				return nil, err
 			}
@@ -93,7 +93,7 @@ func (w *worker) servePull(ctx context.Context, _ *header, payload []byte) ([]by
 	}
 	needsBody := func(record *object.Record) bool {
 		version := record.Content.Version
-		return record.Content.Size > 0 && (version.After(query.ContentVersion) || query.Key.IsCurrentVersion() && version != query.ContentVersion)
+		return record.Content.Size > 0 && (version.After(query.ContentVersion) || (query.Key.IsCurrentVersion() && version != query.ContentVersion))
 	}
 	unit, err := w.makeUnitQuery(maxUnitRows)
 	if err != nil {

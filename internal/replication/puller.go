@@ -286,7 +286,7 @@ func (p *puller) pullObject(query *pullRequest) (isMerged bool, err error) {
 			return err == nil && p.isConclusive(query.Key, pulled), err
 		}
 		key := query.Key
-		if first := slices.Index(pulled.outcomes, shard.OutcomeNeedContentFirst); first >= 0 && (key.IsCurrentVersion() || next == query && pulled.outcomes[0] == shard.OutcomeWaiting) {
+		if first := slices.Index(pulled.outcomes, shard.OutcomeNeedContentFirst); first >= 0 && (key.IsCurrentVersion() || (next == query && pulled.outcomes[0] == shard.OutcomeWaiting)) {
 			key = pulled.keys[first]
 		}
 		if len(pulled.keys) == 0 || key == pulled.keys[0] {

@@ -53,7 +53,7 @@ func (w *worker) isReconciled() bool {
 // trackRemovals precedes mergeOffers, which overwrites merge. A shard that awaits a complete copy may have served a version that
 // it now lacks. The removal of that version merges at once, but deferRemovals keeps it in the sender's backlog, for which the copy waits.
 func (w *worker) trackRemovals(merge *shard.Merge) (deferRemovals func(outcomes []byte) error) {
-	if cluster := w.options.GetConfiguration().Clusters[w.cluster]; len(merge.Units) == 0 || !cluster.AwaitsCopy(w.ID) && !cluster.Reconciling {
+	if cluster := w.options.GetConfiguration().Clusters[w.cluster]; len(merge.Units) == 0 || (!cluster.AwaitsCopy(w.ID) && !cluster.Reconciling) {
 		return func([]byte) error { return nil }
 	}
 	offers, units := slices.Clone(merge.Offers), slices.Clone(merge.Units)

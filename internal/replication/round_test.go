@@ -192,7 +192,7 @@ func TestCorrectionsOfACatchUpYieldUntilTheDeadlineOfTheDrains(t *testing.T) {
 		for elapsed := time.Second; elapsed <= correctionDeadline+time.Second; elapsed += time.Second {
 			h.getWorker(clusterB).options.Scheduler.ObserveDrain()
 			time.Sleep(time.Second)
-			if backlog := h.getBacklog(clusterB); elapsed < correctionDeadline && backlog < deleteCount/3 || elapsed > correctionDeadline && backlog > 0 {
+			if backlog := h.getBacklog(clusterB); (elapsed < correctionDeadline && backlog < deleteCount/3) || (elapsed > correctionDeadline && backlog > 0) {
 				t.Errorf("the backlog of b is %d of %d deletes after %v, expected it to wait for %v", backlog, deleteCount, elapsed, correctionDeadline)
 			}
 		}

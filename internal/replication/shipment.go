@@ -324,7 +324,7 @@ func (w *worker) offerLatestMetadata(ctx context.Context, s *shipment, shipped *
 // readLatestMetadata returns the last state of shipped, or the tombstone that cancels its transfer.
 func (w *worker) readLatestMetadata(s *shipment, shipped *object.Record) (*object.Record, error) {
 	record, err := w.Shard.GetRecord(s.key)
-	if err == nil && (record == nil || record.Content.Version != shipped.Content.Version && !w.isCancelledBy(record, s, shipped)) {
+	if err == nil && (record == nil || (record.Content.Version != shipped.Content.Version && !w.isCancelledBy(record, s, shipped))) {
 		return s.getReplacedRecord(shipped) // The newer content has a dirty entry of its own.
 	}
 	return record, err

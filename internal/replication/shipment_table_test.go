@@ -124,7 +124,7 @@ func TestShipmentTableClearsNoChangeUnshipped(t *testing.T) {
 				}
 			}
 			for _, key := range keys {
-				if count := addedCounts[key]; count > 2*shard.PriorityCount || !hasEntry[key] && m.peerChanges[key] != m.latestChanges[key] {
+				if count := addedCounts[key]; count > 2*shard.PriorityCount || (!hasEntry[key] && m.peerChanges[key] != m.latestChanges[key]) {
 					t.Fatalf("%q has %d entries of this leader; the peer has change %d of %d", key.Name, count, m.peerChanges[key], m.latestChanges[key])
 				}
 			}

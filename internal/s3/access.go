@@ -86,7 +86,7 @@ func (r *request) isAllowedForRecord(bucket gateway.Bucket, needed access) bool 
 			return true
 		}
 	}
-	return isOwner || needed.isImplied || !needed.ignoresGrants && r.hasGrant(bucket, needed)
+	return isOwner || needed.isImplied || (!needed.ignoresGrants && r.hasGrant(bucket, needed))
 }
 
 // hasGrant reports whether the ACL of the bucket or of the object permits an access.

@@ -163,7 +163,7 @@ func (r *request) appendGrant(grants []object.Grant, kind, value string, permiss
 		}
 	case "uri":
 		group, isGroup := strings.CutPrefix(string(grantee), groupURIPrefix)
-		if grantee = object.UserID(groupIDPrefix + group); !isGroup || grantee != object.AllUsers && grantee != object.AuthenticatedUsers {
+		if grantee = object.UserID(groupIDPrefix + group); !isGroup || (grantee != object.AllUsers && grantee != object.AuthenticatedUsers) {
 			return nil, s3error.New(s3error.InvalidArgument, "The group %q is neither %sAllUsers nor %[2]sAuthenticatedUsers.", value, groupURIPrefix)
 		}
 	case "emailaddress":

@@ -149,7 +149,7 @@ func (r *request) denyRead(bucket gateway.Bucket, needed access) error {
 		return gateway.ErrStrictUnsettled
 	}
 	needed.record = r.pulls.FindPending(bucket, needed.key, needed.versionID)
-	r.hidesPulls = r.hidesPulls || !r.isAllowedForRecord(bucket, needed) && !r.mayListKey(bucket, needed.key)
+	r.hidesPulls = r.hidesPulls || (!r.isAllowedForRecord(bucket, needed) && !r.mayListKey(bucket, needed.key))
 	return errAccessDenied
 }
 

@@ -172,7 +172,7 @@ func listBuckets(r *request) error {
 	prefix, token, region := r.Query.Get("prefix"), r.Query.Get("continuation-token"), r.Query.Get("bucket-region")
 	var buckets []*control.Bucket
 	for bucket := range configuration.IterateOwnedBuckets(r.identity.User, max(prefix, token+"\x00")) {
-		if len(buckets) > limit || !strings.HasPrefix(bucket.Name, prefix) || region != "" && region != r.server.options.Region {
+		if len(buckets) > limit || !strings.HasPrefix(bucket.Name, prefix) || (region != "" && region != r.server.options.Region) {
 			break
 		}
 		buckets = append(buckets, bucket)

@@ -138,7 +138,7 @@ func (r *request) verifyParts(elements []s3xml.Element, parts []gateway.Uploaded
 // parts, and verifies it against the client's. kind is the result of parseUploadChecksum.
 func (r *request) computeObjectChecksum(kind object.Checksum, parts []gateway.UploadedPart) (object.Checksum, error) {
 	claim, err := parseChecksumClaim(r.Headers)
-	if err != nil || claim.algorithm == nil && kind.Algorithm == "" {
+	if err != nil || (claim.algorithm == nil && kind.Algorithm == "") {
 		return object.Checksum{}, err
 	}
 	if kind.Algorithm == "" {

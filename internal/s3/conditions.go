@@ -67,12 +67,12 @@ func (c *readConditions) checkRecord(record *object.Record) error {
 
 // namesContent reports whether the conditions require more than that an object exists.
 func (c *readConditions) namesContent() bool {
-	return *c != readConditions{ifMatch: c.ifMatch} || c.ifMatch != "" && unquoteETag(c.ifMatch) != "*"
+	return *c != readConditions{ifMatch: c.ifMatch} || (c.ifMatch != "" && unquoteETag(c.ifMatch) != "*")
 }
 
 // dependsOnDate reports whether evaluateRecord can differ for two records with the same ETag.
 func (c *readConditions) dependsOnDate() bool {
-	return c.ifMatch == "" && c.ifUnmodifiedSince != "" || c.ifNoneMatch == "" && c.ifModifiedSince != ""
+	return (c.ifMatch == "" && c.ifUnmodifiedSince != "") || (c.ifNoneMatch == "" && c.ifModifiedSince != "")
 }
 
 // parseSeconds converts an HTTP date to Unix seconds.

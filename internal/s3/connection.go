@@ -75,7 +75,7 @@ func (l *clientListener) Accept() (net.Conn, error) {
 	for {
 		l.advanceEpoch()
 		accepted, err := l.Listener.Accept()
-		if errors.Is(err, net.ErrClosed) || err != nil && l.server.ctx.Err() != nil {
+		if errors.Is(err, net.ErrClosed) || (err != nil && l.server.ctx.Err() != nil) {
 			return nil, io.EOF
 		}
 		if err != nil { // fasthttp would stop serving for good, even after EMFILE.

@@ -50,7 +50,7 @@ func (r *request) checkCondition(header object.Pair) error {
 	if !r.operation.isWrite() { // RFC 9110 requires a read to ignore a malformed date.
 		return nil
 	}
-	if _, isDate := parseSeconds(header.Value); header.Value == "" || strings.HasSuffix(header.Name, "-since") && !isDate {
+	if _, isDate := parseSeconds(header.Value); header.Value == "" || (strings.HasSuffix(header.Name, "-since") && !isDate) {
 		return s3error.New(s3error.InvalidArgument, "The condition %s has the invalid value %q.", header.Name, header.Value)
 	}
 	return nil
@@ -73,7 +73,7 @@ func isPreconditionHeader(name string) bool {
 
 func isDigestHeader(header object.Pair) bool {
 	algorithm, isChecksum := strings.CutPrefix(header.Name, checksum.HeaderPrefix)
-	return isChecksum && checksum.FindAlgorithm(algorithm) != nil || header.Name == "content-md5" || header.Name == "x-amz-trailer"
+	return (isChecksum && checksum.FindAlgorithm(algorithm) != nil) || header.Name == "content-md5" || header.Name == "x-amz-trailer"
 }
 
 // evaluatesPreconditions reports whether the handler enforces or refuses each If-* header.

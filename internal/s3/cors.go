@@ -177,6 +177,6 @@ func matchAnyPattern(patterns []string, text string) bool {
 	return slices.ContainsFunc(patterns, func(pattern string) bool {
 		prefix, suffix, hasWildcard := strings.Cut(strings.ToLower(pattern), "*")
 		rest, hasPrefix := strings.CutPrefix(strings.ToLower(text), prefix)
-		return hasPrefix && (rest == "" && !hasWildcard || hasWildcard && strings.HasSuffix(rest, suffix))
+		return hasPrefix && ((rest == "" && !hasWildcard) || (hasWildcard && strings.HasSuffix(rest, suffix)))
 	})
 }

@@ -50,7 +50,7 @@ func (r *request) runWrite() error {
 		write.Names = []string{r.key}
 	}
 	// The steps of one request can run on both clusters, but only the last one's is asked.
-	hasOneCluster := len(write.Names) <= 1 && !write.IsPrefix || write.Cluster == write.Configuration.GetPrimary() && r.role.Epoch <= write.Configuration.Epoch
+	hasOneCluster := (len(write.Names) <= 1 && !write.IsPrefix) || (write.Cluster == write.Configuration.GetPrimary() && r.role.Epoch <= write.Configuration.Epoch)
 	r.addHeader(replicationStatusHeader, feed.FormatReplicationStatus(hasOneCluster && r.server.gateway.AwaitReplication(r.server.ctx, r.bucket, write)))
 	return nil
 }

@@ -68,7 +68,7 @@ func (r *request) selectNeededRange(record *object.Record) (offset, length int64
 		}
 	}
 	validator, hasValidator := r.Headers.Lookup("if-range")
-	if hasValidator && unquoteETag(validator) != content.GetETag() || r.Headers.Has("if-unmodified-since") || content.Envelope != nil {
+	if (hasValidator && unquoteETag(validator) != content.GetETag()) || r.Headers.Has("if-unmodified-since") || content.Envelope != nil {
 		return 0, content.Size
 	}
 	selected, _, _ := parseRange(r.Headers.Get("range"), content.Size) // Empty after an error, which selectContent reports.

@@ -127,7 +127,7 @@ func addLifecycleRules(xml *s3xml.Writer, rules lifecycle.Rules) {
 
 func addLifecycleActions(xml *s3xml.Writer, rule *lifecycle.Rule) {
 	// A rule whose only action is ExpiredObjectDeleteMarker false still needs an element.
-	if rule.HasExpiration() || rule.NoncurrentDays == 0 && rule.UploadDays == 0 {
+	if rule.HasExpiration() || (rule.NoncurrentDays == 0 && rule.UploadDays == 0) {
 		xml.OpenElement("Expiration")
 		switch {
 		case rule.Days != 0:

@@ -54,7 +54,7 @@ func (r *request) formatVersionMarker(page *gateway.ObjectPage) string {
 func (r *request) resolveVersionMarker(key, marker string) (*object.VersionInfo, error) {
 	id, err := parseVersionID(r.bucket, key, marker, true)
 	switch {
-	case err != nil || id == object.NullVersionID && !r.bucket.IsVersioned():
+	case err != nil || (id == object.NullVersionID && !r.bucket.IsVersioned()):
 		return nil, err
 	case key == "":
 		return nil, s3error.New(s3error.InvalidArgument, "version-id-marker needs a key-marker.")

@@ -147,7 +147,7 @@ func (r *request) parseLockHeaders(headers auth.Fields) (_ *object.Lock, err err
 	mode, hasMode := headers.Lookup(lockModeHeader)
 	date, hasDate := headers.Lookup(retainUntilHeader)
 	status, hasStatus := headers.Lookup(legalHoldHeader)
-	if !hasMode && !hasDate && (!hasStatus || object.LegalHold(status) == object.LegalHoldOff && !r.bucket.AcceptsLocks()) {
+	if !hasMode && !hasDate && (!hasStatus || (object.LegalHold(status) == object.LegalHoldOff && !r.bucket.AcceptsLocks())) {
 		return nil, nil
 	}
 	lock := &object.Lock{Retention: object.Retention{Mode: object.RetentionMode(mode)}, LegalHold: object.LegalHold(status)}

@@ -248,5 +248,5 @@ func isSupportedHeader(name, value string) bool {
 		return value == ""
 	}
 	algorithm, isChecksum := strings.CutPrefix(name, "checksum-")
-	return strings.HasPrefix(name, "meta-") || isChecksum && checksum.FindAlgorithm(algorithm) != nil
+	return strings.HasPrefix(name, "meta-") || (isChecksum && checksum.FindAlgorithm(algorithm) != nil)
 }

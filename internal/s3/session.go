@@ -132,7 +132,7 @@ func (r *request) isAllowedBySession(bucket gateway.Bucket, needed access) bool 
 		return true
 	}
 	decision := sessionPolicy.EvaluateRequest(r.makePolicyRequest(bucket, needed))
-	return decision == policy.Allow || decision == policy.Undecided && needed.isImplied
+	return decision == policy.Allow || (decision == policy.Undecided && needed.isImplied)
 }
 
 // authorizeWithoutBucket requires an action that concerns no existing bucket. Only a session policy can refuse it.

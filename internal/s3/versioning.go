@@ -136,7 +136,7 @@ func (r *request) copyVersionOntoItself(source *copySource, options *copyOptions
 			return gateway.WriteResult{}, err
 		}
 		replacesSource := isSuspended && current.GetVersionID() == object.NullVersionID && (!source.hasVersionID || source.versionID == nullVersionID)
-		if err == nil && (replacesSource || editsStaleSource && current.Content.Version.Epoch < configuration.Epoch) {
+		if err == nil && (replacesSource || (editsStaleSource && current.Content.Version.Epoch < configuration.Epoch)) {
 			if !replacesSource && r.findForbiddenRegisters(options) != 0 {
 				return gateway.WriteResult{}, errSelfCopyAwaitsUpgrade
 			}

@@ -42,7 +42,7 @@ func (b *Backlog) IsFull() bool {
 }
 
 func (b *Backlog) isFullLocked() bool {
-	return b.inFlight >= b.MaxBytes || b.inFlight >= b.MinBytes && b.inFlightCount >= b.MinCount && float64(b.inFlight)*b.secondsPerByte > b.MaxDelay.Seconds()
+	return b.inFlight >= b.MaxBytes || (b.inFlight >= b.MinBytes && b.inFlightCount >= b.MinCount && float64(b.inFlight)*b.secondsPerByte > b.MaxDelay.Seconds())
 }
 
 // GetByteCount returns the bytes that are in flight or waiting.

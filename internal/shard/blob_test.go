@@ -32,7 +32,7 @@ func (r *testReplica) requireReadable(parts map[*object.Part]bool) {
 	for part, expected := range parts {
 		r.run(&DropBlobs{Blobs: []object.BlobID{part.Blob}})
 		_, _, err := r.ReadChunk(context.Background(), part.Blob, part.Blob, 0, nil)
-		if expected && err != nil || !expected && !errors.Is(err, ErrChunkDropped) {
+		if (expected && err != nil) || (!expected && !errors.Is(err, ErrChunkDropped)) {
 			r.t.Fatalf("reading blob %x gave %v, expected readable = %t", part.Blob, err, expected)
 		}
 	}

@@ -31,7 +31,7 @@ type BodyCheck struct {
 func (s *Shard) CheckBodies(ctx context.Context, from BodyKey, includesPacked bool) (check BodyCheck, err error) {
 	var stored []StoredBody
 	if stored, check.Next, err = s.listBodies(from, maxCheckedRows, func(body rowstore.Body) bool {
-		return body.IsInLog() || includesPacked && body.IsPacked()
+		return body.IsInLog() || (includesPacked && body.IsPacked())
 	}); err != nil {
 		return check, err
 	}

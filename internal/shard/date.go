@@ -133,7 +133,7 @@ func (w *Write) setDate(tx *transaction, record, previous *object.Record) (err e
 	if w.hasKeyUnits() {
 		date := record.GetDate()
 		date.Conflict, date.IsConflictFinal = max(date.Conflict, beyondLead), true
-		date.IsShared = isWithinSecond || (last.IsShared || wasPurged) && last.IsAhead(clock.Time) // The lead of a hot key stays at one second.
+		date.IsShared = isWithinSecond || ((last.IsShared || wasPurged) && last.IsAhead(clock.Time)) // The lead of a hot key stays at one second.
 		record.SetDate(date)
 	}
 	return nil
@@ -175,7 +175,7 @@ func (tx *transaction) findLastDatedVersion(key object.Key, current *object.Reco
 	}
 	var summary versionSummary
 	isKnown, err := tx.getView().loadSummary(key, &summary)
-	if isHeadFirst := isKnown && summary.highest == summary.head; err != nil || isHeadFirst && current.IsVisible() && !considersAll {
+	if isHeadFirst := isKnown && summary.highest == summary.head; err != nil || (isHeadFirst && current.IsVisible() && !considersAll) {
 		return last, err // The scan would end at its first row.
 	}
 	err = tx.getView().scanStoredVersions(key, highestPosition, selectIfLater)
@@ -198,7 +198,7 @@ func (m *Merge) mergeDates(source *state, holdsEpoch bool, row *recordRow, offer
 	// Only a wrong clock gives a conflict that is far after date.Time, unless a later epoch issued it.
 	isEarlierConflict := func(other object.Date) bool {
 		hasFinalConflict := other.IsConflictFinal && other.Time != 0 // A purged record has no Epoch.
-		return other.Epoch < date.Epoch && (other.Time == date.Conflict || hasFinalConflict && other.Conflict == date.Conflict)
+		return other.Epoch < date.Epoch && (other.Time == date.Conflict || (hasFinalConflict && other.Conflict == date.Conflict))
 	}
 	if m.HasUnits && merged.HasContent() && object.ExceedsDateLead(date.Conflict, date.Time) &&
 		(isCurrentEpoch || isEarlierConflict(local.GetDate()) || isEarlierConflict(offered.GetDate())) {

@@ -86,8 +86,8 @@ func (tx *transaction) addDirtyChange(row *recordRow, change *object.Record, tim
 		isNew := mayBeNew && !row.exists && changesContent && change.HasContent() && tx.clusterVersion >= release.VersionSettledKeys
 		return tx.enqueueDirty(DirtyEntry{Key: row.key, OldestChange: ChangeStamp{Version: tx.state.Version, Time: time}, Size: size, IsNew: isNew, Content: content})
 	}
-	keepsContentChange := content == ContentUnknown || content == ContentPut && row.Record.HasContent()
-	if !changesContent || keepsContentChange && max(size, row.Record.Content.Size) <= sizeTolerance {
+	keepsContentChange := content == ContentUnknown || (content == ContentPut && row.Record.HasContent())
+	if !changesContent || (keepsContentChange && max(size, row.Record.Content.Size) <= sizeTolerance) {
 		return nil
 	}
 	return tx.updateDirty(row.DirtyPosition, size, content)

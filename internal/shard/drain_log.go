@@ -121,7 +121,7 @@ type KeyFilter struct {
 func (f KeyFilter) matchesKey(key object.Key) bool {
 	isPrefix, target := key.GetNamespace() == object.NamespacePrefixes, key.GetObjectKey()
 	return (key.IsObjectOrVersion() || isPrefix) && (f.Bucket == 0 || f.Bucket == target.Bucket) &&
-		(strings.HasPrefix(target.Name, f.Prefix) || isPrefix && strings.HasPrefix(f.Prefix, target.Name))
+		(strings.HasPrefix(target.Name, f.Prefix) || (isPrefix && strings.HasPrefix(f.Prefix, target.Name)))
 }
 
 // DrainLogPage is a part of a drain log. A key can occur more than once in a log.
@@ -165,7 +165,7 @@ func (s *Shard) ReadDrainLog(epoch object.Epoch, filter KeyFilter, from uint64) 
 		page.Keys = append(page.Keys, row.Keys...)
 	}
 	page.Keys = slices.DeleteFunc(page.Keys, func(key DrainedKey) bool {
-		return isErased(key.Key) || !filter.matchesKey(key.Key) || filter.OnlySuperseded && key.Result.Superseded == 0
+		return isErased(key.Key) || !filter.matchesKey(key.Key) || (filter.OnlySuperseded && key.Result.Superseded == 0)
 	})
 	return page, nil
 }

@@ -21,7 +21,7 @@ type editTargets struct {
 func (p *unitPlan) loadEditTargets(s *Shard, source cursorSource) (targets editTargets, err error) {
 	var stored keyEdits
 	isUnsettled, err := source.isUnsettled(p.offers[0].Key)
-	if isUnsettled || err == nil && !source.state.hasSummaries() { // Replicas before release.VersionSettledKeys always scan.
+	if isUnsettled || (err == nil && !source.state.hasSummaries()) { // Replicas before release.VersionSettledKeys always scan.
 		stored, _, err = source.listKeyEdits(p.offers[0].Key.GetObjectKey())
 	}
 	for _, edit := range stored {

@@ -156,7 +156,7 @@ func (s *testSite) readOffers(sender *Shard, objects []DirtyObject) *Merge {
 				highest = index
 			}
 		}
-		merge.Offers[highest].HasBody = merge.Offers[highest].HasBody || highest >= start+len(group) && merge.Offers[highest].Record.HasContent()
+		merge.Offers[highest].HasBody = merge.Offers[highest].HasBody || (highest >= start+len(group) && merge.Offers[highest].Record.HasContent())
 	}
 	return merge
 }

@@ -77,7 +77,7 @@ func (tx *transaction) isRemovalHeld(row *recordRow, removal object.Version) boo
 	}
 	// The content of a restored shard may have been removed long before the failover. If it was not, the peer holds it,
 	// unless the peer lacked a change of it, or removed it by a change that was unshipped at the failover.
-	return !rule.isRestore || row.IsRetained || removal.Epoch <= rule.epoch && isInBacklog(rule.peerBacklogStarts, removal)
+	return !rule.isRestore || row.IsRetained || (removal.Epoch <= rule.epoch && isInBacklog(rule.peerBacklogStarts, removal))
 }
 
 // holdOrReleaseContent disposes of the content that row is giving up for the change at version removal.

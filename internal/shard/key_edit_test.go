@@ -163,7 +163,7 @@ func (e *testEndpoint) runKeyWrite(t *rapid.T, versioning Versioning) testKeyWri
 		if w.Key.IsObject() {
 			w.EditFlags = EditBound
 		}
-	case (versioning == VersioningEnabled || versioning == VersioningSuspended && w.found.GetID() != object.NullVersionID) && cmp.Or(w.found.Source, w.found.Version).Epoch < e.GetEpoch():
+	case (versioning == VersioningEnabled || (versioning == VersioningSuspended && w.found.GetID() != object.NullVersionID)) && cmp.Or(w.found.Source, w.found.Version).Epoch < e.GetEpoch():
 		w.Record.Content.Source, w.Registers, w.EditFlags = new(cmp.Or(w.found.Source, w.found.Version)), w.Registers|object.HeadersRegister|object.ACLRegister, EditKeepsRestatedGrants
 	}
 	if w.Versioning == VersioningOff {

@@ -85,7 +85,7 @@ func (t *editTree) mayChangeVersion(version *object.Record, position object.Vers
 		return false
 	}
 	delegation := version.ACL.Delegation
-	return t.restrictsGrants(version.ACL.Grants) || delegation != nil && t.restrictsGrants(delegation.Base.Grants)
+	return t.restrictsGrants(version.ACL.Grants) || (delegation != nil && t.restrictsGrants(delegation.Base.Grants))
 }
 
 func (t *editTree) restrictsGrants(grants object.Grants) bool {

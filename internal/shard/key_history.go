@@ -83,7 +83,7 @@ func (v view) loadHistory(key object.Key, edits keyEdits, removals map[object.Ke
 			versions = append(versions, past)
 		}
 		return !past.record.IsVisible() || past.position.Version.After(v.state.Stable) ||
-			len(edits) > 0 && (past.position.Compare(lowestFound) > 0 || !past.existedAt(edits[0].Version))
+			(len(edits) > 0 && (past.position.Compare(lowestFound) > 0 || !past.existedAt(edits[0].Version)))
 	})
 	versions = v.addPendingVersions(key, versions, purge, pending)
 	slices.SortStableFunc(versions, compareHighestFirst)
@@ -127,7 +127,7 @@ func (h keyHistory) wasFoundRemoved(edit *keyEdit, stable object.Version) bool {
 	if found := h.listVersionsAt(edit.Found); len(found) > 0 {
 		return !found[0].existedAt(edit.Version)
 	}
-	return !edit.Found.Version.After(stable) || edit.Flags&object.KeyEditFoundNull != 0 && h.nullRow.position.Compare(edit.Found) > 0
+	return !edit.Found.Version.After(stable) || (edit.Flags&object.KeyEditFoundNull != 0 && h.nullRow.position.Compare(edit.Found) > 0)
 }
 
 // assignTargets sets the target of each edit to the position of the version that was current at it, if there was one.
@@ -168,7 +168,7 @@ func (tx *transaction) recordNullRemoval(key object.Key, removed *object.Content
 		until = removed.Version
 	}
 	var row recordRow
-	if err := row.loadStored(tx.batch, key.MakeVersionKey(object.VersionID{Version: removed.Version})); err != nil || isRemoval(row.key, &row.Record) && !row.Record.Content.Version.After(until) {
+	if err := row.loadStored(tx.batch, key.MakeVersionKey(object.VersionID{Version: removed.Version})); err != nil || (isRemoval(row.key, &row.Record) && !row.Record.Content.Version.After(until)) {
 		return err
 	}
 	tombstone := object.NewTombstone(until)

@@ -79,7 +79,7 @@ func (v view) applyLegacyKeyEdits(key object.Key, version *object.Record) error 
 func applyLegacyKeyEdit(version object.Record, base object.Version, edit object.Record) object.Record {
 	// A null delete marker shares its record with the version that it replaces, which the peer may have edited already.
 	isNull := version.IsVisible() && version.GetVersionID() == object.NullVersionID
-	if !version.HasContent() && !isNull || !version.Content.Version.After(base) {
+	if (!version.HasContent() && !isNull) || !version.Content.Version.After(base) {
 		return version
 	}
 	edited := edit.FindNewerRegisters(new(object.NewTombstone(edit.Content.Version)))

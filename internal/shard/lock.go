@@ -30,7 +30,7 @@ type LockRequest struct {
 
 // mustAwaitSettlement reports whether w, a removal or lock edit of record, could meet an unmerged one.
 func (w *Write) mustAwaitSettlement(tx *transaction, record *object.Record) bool {
-	if r := w.Lock; r == nil || !r.IsVersionUnsettled && r.ForcedIncarnation <= tx.state.ReconciledIncarnation {
+	if r := w.Lock; r == nil || (!r.IsVersionUnsettled && r.ForcedIncarnation <= tx.state.ReconciledIncarnation) {
 		return false
 	}
 	isRemoval, version := w.Operation == OperationDelete, record.Content.Version

@@ -43,7 +43,7 @@ func (m *Merge) planPending(source view, unit Unit, effects []OfferEffect) (*pen
 	for index, effect := range effects {
 		offer := &m.Offers[unit.Start+index]
 		removesVersion := effect.Changed.Has(object.ContentRegister) && offer.mayRemoveVersion()
-		mustStore = mustStore || removesVersion || effect.Outcome == OutcomeWaiting && !offer.Key.IsObjectOrVersion()
+		mustStore = mustStore || removesVersion || (effect.Outcome == OutcomeWaiting && !offer.Key.IsObjectOrVersion())
 	}
 	isWaiting := slices.ContainsFunc(effects, func(effect OfferEffect) bool { return !effect.Outcome.IsSettled() })
 	if !isWaiting || !mustStore || slices.Contains(effects, OfferEffect{Outcome: OutcomeNeedLowerVersions}) {
@@ -61,7 +61,7 @@ func (m *Merge) planPending(source view, unit Unit, effects []OfferEffect) (*pen
 			offers = append(offers, Offer{Key: offer.Key, Record: offer.Record})
 		}
 	}
-	if len(offers) == len(pending.Offers) && (!m.IsPull || pending.PulledVersion == pending.getLatestContent()) || err != nil {
+	if (len(offers) == len(pending.Offers) && (!m.IsPull || pending.PulledVersion == pending.getLatestContent())) || err != nil {
 		return nil, err
 	}
 	pending.Offers = offers[:0]
@@ -114,7 +114,7 @@ func (v view) addPendingVersions(key object.Key, history []*pastVersion, purge o
 	}
 	for _, offer := range pending {
 		past := &pastVersion{key: key.MakeVersionKey(offer.Record.GetPosition()), position: offer.Record.GetPosition(), record: offer.Record}
-		isKnown := hasPosition[past.position] || offer.Key == key && history[0].position.Compare(past.position) > 0
+		isKnown := hasPosition[past.position] || (offer.Key == key && history[0].position.Compare(past.position) > 0)
 		if applyCoveringVersion(&past.record, purge); !isKnown && past.record.IsVisible() && past.position.Version.After(v.state.Stable) {
 			past.record.Content.Flags = object.ContentHasVersionID | object.ContentIsDeleteMarker
 			history, hasPosition[past.position] = append(history, past), true
@@ -260,7 +260,7 @@ func selectPendingRecord(source view, plan *unitPlan, key object.Key) (_ *object
 	for index := range plan.offers {
 		// An offer from before the pull can bring the body without the later edits.
 		offered, changesMetadata := plan.offers[index].Key, plan.effects[index].Changed != 0
-		if offered == key && plan.changesContent(index) || changesMetadata && (offered == key || key.IsCurrentVersion() && offered == plan.present.key && plan.present.Record.IsVisible()) {
+		if (offered == key && plan.changesContent(index)) || (changesMetadata && (offered == key || (key.IsCurrentVersion() && offered == plan.present.key && plan.present.Record.IsVisible()))) {
 			return &plan.merged[index], nil
 		}
 	}

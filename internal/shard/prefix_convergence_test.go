@@ -37,7 +37,7 @@ type testHistoryWrite struct {
 }
 
 func (w testHistoryWrite) affectsName(name string) bool {
-	return name == w.name || w.operation == OperationDeletePrefix && strings.HasPrefix(name, w.name)
+	return name == w.name || (w.operation == OperationDeletePrefix && strings.HasPrefix(name, w.name))
 }
 
 func newPrefixHistory(t testingT) *testPrefixHistory {

@@ -113,7 +113,7 @@ func (tx *transaction) replaceRecord(row *recordRow, record *object.Record, body
 		}
 		row.body = body
 	}
-	if record.IsVisible() && !row.Record.IsVisible() || isCompletion(record) {
+	if (record.IsVisible() && !row.Record.IsVisible()) || isCompletion(record) {
 		tx.emptyRanges.recordCreation(row.key)
 	}
 	tx.recordUncovering(row, record)

@@ -53,7 +53,7 @@ func (s *Shard) FindCollected(query *CollectedQuery) (Collected, error) {
 // which ships while it reconciles, stores such a tombstone for a missing record, possibly after the copy has passed its key.
 func (r *recordRow) isCollected(stable object.Version) bool {
 	_, isKeyEdit := r.key.ParseKeyEdit()
-	return !r.exists || !isKeyEdit && !r.Record.IsVisible() && !r.Record.Content.Version.After(stable)
+	return !r.exists || (!isKeyEdit && !r.Record.IsVisible() && !r.Record.Content.Version.After(stable))
 }
 
 // ApplyCollectedDeletes merges a tombstone at the peer's stable version into the records of Keys, which

@@ -104,7 +104,7 @@ func (tx *transaction) retainOverwritten(row *recordRow, merged *object.Record) 
 		}
 		// A restored shard gets this cluster's own later writes back, and those supersede nothing.
 		isOwnWrite := topology.GetOwner(merged.GetVersions()[index].Epoch) == tx.cluster
-		if isUnshipped && !isOwnWrite || cancelled.Has(1<<index) {
+		if (isUnshipped && !isOwnWrite) || cancelled.Has(1<<index) {
 			superseded |= 1 << index
 		}
 	}

@@ -88,7 +88,7 @@ func (s *Shard) findRetainedKey(key object.Key, epoch object.Epoch) (rowKey []by
 	for page := (RetainedPage{}); ; {
 		page, err = s.ListRetained(epoch, KeyFilter{Bucket: objectKey.Bucket, Prefix: objectKey.Name + "\x00"}, page.Next)
 		for _, retained := range page.Keys {
-			if retained.Key == key || key.IsCurrentVersion() && retained.Key.GetObjectKey() == objectKey {
+			if retained.Key == key || (key.IsCurrentVersion() && retained.Key.GetObjectKey() == objectKey) {
 				rowKey, versionKey = makeRetainedKey(key, retained.Versions[0]), retained.Key
 			}
 		}

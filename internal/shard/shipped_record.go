@@ -6,7 +6,7 @@ import "github.com/epochstore/epochstore/internal/object"
 // The result is valid only if that incarnation has its complete copy. No row is read unless the backlog has a change that is not newer than record.
 func (s *Shard) FindShippedIncarnation(key object.Key, record *object.Record) (uint64, error) {
 	state, latest := s.published.Load(), record.GetLatestVersion()
-	if latest.After(state.Version) && s.ownsEpoch(latest.Epoch) || state.Copy.IsScanning || state.Dirty.Head < state.Copy.EndPosition {
+	if (latest.After(state.Version) && s.ownsEpoch(latest.Epoch)) || state.Copy.IsScanning || state.Dirty.Head < state.Copy.EndPosition {
 		return 0, nil
 	}
 	if (state.Dirty.isEmpty() || state.OldestDirty.Version.After(latest)) && (state.DeferredCount == 0 || state.FirstDeferred.After(latest)) {

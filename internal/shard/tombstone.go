@@ -94,7 +94,7 @@ func (c *CollectTombstones) apply(tx *transaction) (any, error) {
 // mustWaitFor reports false for an outdated entry, or a key that is deleted every second would stop the collection for good.
 func (c *CollectTombstones) mustWaitFor(current *state, entry *tombstoneEntry, row *recordRow) bool {
 	isUnshipped := row.DirtyPosition >= current.Dirty.Head && row.isSelfCopy() && !row.Record.IsVisible() // See sweepRow.
-	return isUnshipped || c.isDateAhead(current, &row.Record) && !row.Record.GetLatestVersion().After(entry.Version)
+	return isUnshipped || (c.isDateAhead(current, &row.Record) && !row.Record.GetLatestVersion().After(entry.Version))
 }
 
 // isDateAhead reports whether record is a tombstone that must wait for its date. While a collected date is

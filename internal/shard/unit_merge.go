@@ -169,7 +169,7 @@ func (m *Merge) planUnit(s *Shard, source cursorSource, plan *unitPlan, unit Uni
 	if err != nil {
 		return nil, err
 	}
-	isCurrentMissing = isCurrentMissing || missing >= 0 && !isAbove(&plan.current, &plan.merged[missing])
+	isCurrentMissing = isCurrentMissing || (missing >= 0 && !isAbove(&plan.current, &plan.merged[missing]))
 	neededFirst := missing
 	for index := range plan.offers {
 		merged, movesCurrent := &plan.merged[index], plan.movesCurrent(index)
@@ -231,7 +231,7 @@ func (p *unitPlan) hidesUnreadVersions(floor object.VersionID) bool {
 
 // movesCurrent reports whether the offer adds a version above the present one, or changes that.
 func (p *unitPlan) movesCurrent(index int) bool {
-	return isAbove(&p.merged[index], &p.present.Record) || p.offers[index].Key == p.present.key && p.present.Record.IsVisible()
+	return isAbove(&p.merged[index], &p.present.Record) || (p.offers[index].Key == p.present.key && p.present.Record.IsVisible())
 }
 
 // editsPresent reports whether record is a self-copy whose key edit can reach the present version.
@@ -276,7 +276,7 @@ func (p *unitPlan) deferKeyEdits(outcome Outcome, isPresentStale bool) {
 		}
 		edit := keyEdit{KeyEdit: name, record: p.offers[index].Record}
 		registers := edit.getEditedRegisters()
-		mustWait := registers != 0 && (edit.Version.After(earliestChange) || isPresentStale && p.mayHaveReplacedPresent(name, outcome))
+		mustWait := registers != 0 && (edit.Version.After(earliestChange) || (isPresentStale && p.mayHaveReplacedPresent(name, outcome)))
 		if edit.isRevocation() { // addPendingRevocations applies its ACL at once, but only OutcomeWaiting stores pending offers.
 			// An edit in place is one write, so it is split only if its target may have been removed.
 			mayMissTarget := name.Flags&object.KeyEditIsCopy != 0 || edit.Version.After(earliestRemoval)

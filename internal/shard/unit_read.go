@@ -204,7 +204,7 @@ func (r *unitReader) addLastHead(highest object.VersionID) (floor object.Key, er
 	rows, err := r.source.openVersionRows(r.Key, highest, object.CurrentVersionID)
 	defer func() { err = errors.Join(err, rows.Close()) }()
 	isListed := !rows.summary.latestOfOthers.After(r.Shipped)
-	if err != nil || isListed && len(r.listLackingBeneath(&rows.summary, highest)) == 0 || !rows.First() {
+	if err != nil || (isListed && len(r.listLackingBeneath(&rows.summary, highest)) == 0) || !rows.First() {
 		return floor, err
 	}
 	headKey := decodeRecordKey(rows.Key())
@@ -278,7 +278,7 @@ func (r *unitReader) mayEndAt(head *object.Record) bool {
 
 // isLacking reports whether neither the peer nor the due offers have record, and the unit does not omit it.
 func (r *unitReader) isLacking(key object.Key, record *object.Record) bool {
-	isWithheld := record.Content.Version.After(r.cut) || key == r.Pinned && record.Content.Deleted && !r.hasKeyEditAfterPinned()
+	isWithheld := record.Content.Version.After(r.cut) || (key == r.Pinned && record.Content.Deleted && !r.hasKeyEditAfterPinned())
 	return record.GetLatestVersion().After(r.Shipped) && !isWithheld && !r.isDue(key)
 }
 

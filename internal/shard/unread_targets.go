@@ -68,7 +68,7 @@ func (p *unitPlan) findFirstEditWithKnownTarget(source view, floor object.Versio
 func (p *unitPlan) deferCurrentChanges() {
 	isDeferred := false
 	for index, effect := range p.effects {
-		isDeferred = isDeferred || effect.Outcome == OutcomeNeedEditTarget && p.changesContent(index)
+		isDeferred = isDeferred || (effect.Outcome == OutcomeNeedEditTarget && p.changesContent(index))
 	}
 	for index, effect := range p.effects {
 		if isDeferred && effect.Outcome.IsSettled() && p.changesContent(index) && p.movesCurrent(index) {
@@ -83,7 +83,7 @@ func (p *unitPlan) deferChangesBeforeEdits(source view, floor object.VersionID, 
 	knownTargets := map[object.Version]object.VersionID{}
 	for index := range p.offers {
 		key, merged, outcome := p.offers[index].Key, &p.merged[index], p.effects[index].Outcome
-		if !p.changesContent(index) || !outcome.IsSettled() && !outcome.NeedsContent() {
+		if !p.changesContent(index) || (!outcome.IsSettled() && !outcome.NeedsContent()) {
 			continue
 		}
 		first, _ := slices.BinarySearchFunc(edits, object.Version{Epoch: merged.Content.Version.Epoch + 1}, object.Version.Compare)

@@ -208,7 +208,7 @@ func (tx *transaction) endCompletedUpload(key object.Key, content *object.Conten
 	}
 	row, err := tx.loadRecord(key.GetObjectKey().MakeUploadKey(*content.Upload))
 	replacesCompletion := write != nil && write.hasKeyUnits() && isCompletion(&row.Record) // The peer's, whose object has yet to arrive.
-	if err != nil || !row.Record.IsVisible() && !replacesCompletion {
+	if err != nil || (!row.Record.IsVisible() && !replacesCompletion) {
 		return err
 	}
 	completion := makeCompletion(row, content)

@@ -11,7 +11,7 @@ const longRunLength = 2 * minEmptyRangeLength
 // recordUncovering precedes the replacement of row by record. It removes the object from hiddenRanges if its current version may get content.
 func (tx *transaction) recordUncovering(row *recordRow, record *object.Record) {
 	addsContent := record.HasContent() && (!row.Record.HasContent() || record.Content.Version != row.storedVersion)
-	if row.key.IsObjectOrVersion() && (addsContent || isDeleteMarker(&row.Record) && !isDeleteMarker(record)) {
+	if row.key.IsObjectOrVersion() && (addsContent || (isDeleteMarker(&row.Record) && !isDeleteMarker(record))) {
 		tx.hiddenRanges.recordCreation(row.key.GetObjectKey())
 	}
 }

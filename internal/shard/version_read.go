@@ -144,7 +144,7 @@ func (s *Shard) scanNamedVersions(source cursorSource, key object.Key, visit fun
 	slices.SortFunc(positions, func(x, y object.VersionID) int { return y.Compare(x) })
 	var row recordRow
 	for _, position := range positions {
-		if err := row.load(source.view, key.MakeVersionKey(position)); err != nil || row.Record.IsVisible() && !visit(&row.Record) {
+		if err := row.load(source.view, key.MakeVersionKey(position)); err != nil || (row.Record.IsVisible() && !visit(&row.Record)) {
 			return err
 		}
 	}
@@ -199,7 +199,7 @@ func (s *versionSource) recordMove(isValid bool) {
 
 // advanceTo moves to the first record at or above key, unless the cursor is there already.
 func (s *versionSource) advanceTo(key object.Key) {
-	if !s.isPositioned || !s.hasEnded && s.Key.Compare(key) < 0 {
+	if !s.isPositioned || (!s.hasEnded && s.Key.Compare(key) < 0) {
 		s.recordMove(s.Seek(key))
 	}
 }
@@ -280,7 +280,7 @@ func (c *VersionCursor) getFirstSource() *versionSource {
 func (c *VersionCursor) selectRecord() bool {
 	for source := c.getFirstSource(); !source.hasEnded && c.null.err == nil && c.named.err == nil; source = c.getFirstSource() {
 		isWithinKey := c.Record != nil && source.name == c.Key.Name
-		if source.Record != nil || !isWithinKey && source.name != c.startName {
+		if source.Record != nil || (!isWithinKey && source.name != c.startName) {
 			c.Key, c.Record, c.IsLatest = source.Key.GetObjectKey(), source.Record, !isWithinKey
 			return true
 		}

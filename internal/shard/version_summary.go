@@ -260,7 +260,7 @@ func (tx *transaction) updateSummary(row *recordRow, stored *object.Record) erro
 	}
 	cache := &tx.buffers.versions
 	cache.recordNullRow(row.key, stored != nil)
-	if !row.key.IsVersion() || !tx.state.isSummarized(row.rowKey) || stored == nil && !row.exists {
+	if !row.key.IsVersion() || !tx.state.isSummarized(row.rowKey) || (stored == nil && !row.exists) {
 		return nil
 	}
 	key, id := row.key.GetObjectKey(), row.key.GetVersionID()

@@ -40,7 +40,7 @@ func (r *recount) countVersion(rowKey []byte, record *object.Record) error {
 	if id == summary.head && record.IsVisible() {
 		r.addRecomputed(summaryKey, "the number of visible heads", 1)
 	}
-	if id.Compare(summary.highest) > 0 || id.Compare(summary.head) > 0 && shown.IsVisible() {
+	if id.Compare(summary.highest) > 0 || (id.Compare(summary.head) > 0 && shown.IsVisible()) {
 		r.addRecomputed(summaryKey, "the number of rows above highest, or visible above head,", 1)
 	}
 	if !summary.mayHaveRow(id) {

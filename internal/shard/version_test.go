@@ -88,7 +88,7 @@ func (h *testVersionHistory) runWrite(t *rapid.T, endpoint *testEndpoint) {
 	case write.Operation == OperationEdit:
 		h.effects[result.Version] = func(versions []testVersion) []testVersion {
 			for index, v := range versions {
-				if v.name == target.name && !v.Flags.IsDeleteMarker() && (isExact && v.GetID() == target.GetID() || !isExact && !base.After(v.Version)) {
+				if v.name == target.name && !v.Flags.IsDeleteMarker() && ((isExact && v.GetID() == target.GetID()) || (!isExact && !base.After(v.Version))) {
 					versions[index].tags = result.Version
 				}
 			}
@@ -117,7 +117,7 @@ func (r *testReplica) checkCurrentVersions() {
 		if record != nil && record.IsVisible() {
 			actual = record.Content.GetVersionInfo()
 		}
-		if actual != expected || record != nil && record.HasContent() && string(body) != name {
+		if actual != expected || (record != nil && record.HasContent() && string(body) != name) {
 			r.t.Fatalf("the current version of %q is %v with body %q, expected %v", name, actual, body, expected)
 		}
 	}

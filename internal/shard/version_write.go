@@ -54,7 +54,7 @@ func (w *Write) changeVersion(tx *transaction, result *WriteResult) (status Writ
 	if w.isSelfCopy() {
 		return w.addSelfCopy(tx, row.Record, result)
 	}
-	if w.hasKeyUnits() && w.Key.IsVersion() && (isRemoval(w.Key, &row.Record) || !row.exists && !w.Key.GetVersion().After(tx.state.Stable)) {
+	if w.hasKeyUnits() && w.Key.IsVersion() && (isRemoval(w.Key, &row.Record) || (!row.exists && !w.Key.GetVersion().After(tx.state.Stable))) {
 		result.Version = tx.issueVersion()
 		return StatusApplied, nil // The earliest removal stays.
 	}
@@ -90,7 +90,7 @@ func (w *Write) addVersion(tx *transaction, current object.Record, result *Write
 
 // prepareNullVersion adds to the flags of content, which is about to replace the null version in row.
 func (w *Write) prepareNullVersion(tx *transaction, row *recordRow, content *object.Content) error {
-	if w.MayMissVersioning || w.hasKeyUnits() && w.Versioning == VersioningSuspended {
+	if w.MayMissVersioning || (w.hasKeyUnits() && w.Versioning == VersioningSuspended) {
 		content.Flags |= object.ContentMayCoverVersions
 	}
 	if w.MayMissVersioning && content.Deleted {
@@ -112,7 +112,7 @@ func (w *Write) finishNullVersion(tx *transaction, replaced, content *object.Con
 	if err != nil {
 		return err
 	}
-	if mayCoverCopy || replaced.Flags.MayCoverVersions() && !hasSuccessor {
+	if mayCoverCopy || (replaced.Flags.MayCoverVersions() && !hasSuccessor) {
 		if err := tx.recordNullRemoval(w.Key, replaced, content.Version, w); err != nil {
 			return err
 		}
@@ -158,14 +158,14 @@ func (w *Write) editVersion(tx *transaction, row *recordRow, result *WriteResult
 
 // evaluateHistory evaluates IfNoncurrent and IfOnlyVersion for the version in row. c may be nil.
 func (c *Condition) evaluateHistory(tx *transaction, row *recordRow) (WriteStatus, error) {
-	if c == nil || !c.IfNoncurrent && !c.IfOnlyVersion {
+	if c == nil || (!c.IfNoncurrent && !c.IfOnlyVersion) {
 		return StatusApplied, nil
 	}
 	if c.IfNewer != nil {
 		return c.IfNewer.evaluate(tx, row)
 	}
 	highestOther, err := tx.findHighestOtherVersion(row)
-	if c.IfNoncurrent && highestOther.Compare(row.Record.GetPosition()) <= 0 || c.IfOnlyVersion && highestOther != (object.VersionID{}) {
+	if (c.IfNoncurrent && highestOther.Compare(row.Record.GetPosition()) <= 0) || (c.IfOnlyVersion && highestOther != (object.VersionID{})) {
 		return StatusRecordChanged, err
 	}
 	return StatusApplied, err

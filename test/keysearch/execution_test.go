@@ -259,7 +259,7 @@ func (e *execution) readAnonymously(id object.VersionID) {
 func (e *execution) runWrite(s *step) (isCommitted bool) {
 	w := &committedWrite{step: s, label: len(e.writes) + 1, site: e.control.getPrimary(), versioning: e.control.getBucket().Versioning}
 	request := s.makeRequest(w.label, e.control.initial.FindUser(guestName).ID)
-	if s.isBound || e.canPull && (s.action == actionCopy || s.user == guestName || s.isDocument) { // The oracle needs what the request finds after its pull.
+	if s.isBound || (e.canPull && (s.action == actionCopy || s.user == guestName || s.isDocument)) { // The oracle needs what the request finds after its pull.
 		head := e.sendRequest(ownerName, &s3client.Request{Method: http.MethodHead}, object.CurrentVersionID)
 		condition := s3client.Header{Name: "if-match", Value: cmp.Or(string(head.Header.Peek("etag")), "missing")}
 		if date := head.Header.Peek("last-modified"); s.isDated && head.CheckStatus() == nil {
@@ -313,7 +313,7 @@ func (e *execution) runWrite(s *step) (isCommitted bool) {
 		e.recordWrite(w)
 		// While earlier offers are in flight, a primary may end a backlog at any version. Otherwise a hot key would never ship.
 		// A purge covers many keys, so it ships by itself.
-		if s.action == actionPurge || w.addsVersion() && len(e.link.listMessages(w.site)) > 0 {
+		if s.action == actionPurge || (w.addsVersion() && len(e.link.listMessages(w.site)) > 0) {
 			e.recordCut()
 		}
 	}

@@ -310,7 +310,7 @@ func (e *lockExecution) finishReplication() {
 		e.checkLockedVersions(site)
 		locks := e.readLocks(site)
 		for _, v := range e.versions {
-			if actual := locks[v.id]; (actual == nil) != v.isRemoved || actual != nil && *actual != v.lock {
+			if actual := locks[v.id]; (actual == nil) != v.isRemoved || (actual != nil && *actual != v.lock) {
 				e.reportViolation(propertyConvergence, "cluster %s has the lock %v for version %v, expected %v with isRemoved %t", site, actual, v.id, v.lock, v.isRemoved)
 			}
 		}

@@ -270,7 +270,7 @@ func (s *singleStore) applyEdit(w *committedWrite, foundIndex int) {
 	}
 	// Exception: the target did not authorize the guest, and has another date. A bound edit grants nothing on another upload.
 	isOtherUpload := foundIndex < len(s.versions) && s.versions[targetIndex].origin != s.versions[foundIndex].origin
-	if w.isDated || w.isBound && w.setsACL() && isOtherUpload || w.user == guestName && (w.versioning != "" || w.isBound || w.action == actionSetTags) {
+	if w.isDated || (w.isBound && w.setsACL() && isOtherUpload) || (w.user == guestName && (w.versioning != "" || w.isBound || w.action == actionSetTags)) {
 		if target := &s.versions[targetIndex]; w.action == actionCopy && !w.isDated && w.matchesVersion(*target) {
 			target.headers = w.label
 		}
@@ -285,7 +285,7 @@ func (s *singleStore) applyEdit(w *committedWrite, foundIndex int) {
 
 // matchesVersion reports whether w has no condition, or v has the ETag that it found. Exception: a new null version cancels it.
 func (w *committedWrite) matchesVersion(v version) bool {
-	return !w.isBound || v.body == w.found.body && (v.id != object.NullVersionID || w.found.id != object.NullVersionID)
+	return !w.isBound || (v.body == w.found.body && (v.id != object.NullVersionID || w.found.id != object.NullVersionID))
 }
 
 // restrictVersions removes from the versions in [first, end) what w does not grant.

@@ -23,8 +23,8 @@ func checkAgainstPlainStore(writes []*committedWrite, actual version) error {
 	ownerTagLabel := 0 // Of the owner's last edit of the current version's tags.
 	for _, w := range writes[1:] {
 		isFoundCurrent := w.found.id == current.id
-		isRefused := w.isDated && !isFoundCurrent || w.user == guestName && current.acl&aclGuest == 0
-		missesCurrent := isRefused || w.namedID != object.CurrentVersionID && w.namedID != current.id
+		isRefused := (w.isDated && !isFoundCurrent) || (w.user == guestName && current.acl&aclGuest == 0)
+		missesCurrent := isRefused || (w.namedID != object.CurrentVersionID && w.namedID != current.id)
 		isExact = isExact && !missesCurrent && w.user != guestName
 		if w.isBound && w.setsACL() && !isFoundCurrent && w.found.id.Source != origin && origin != writes[0].version {
 			isExact = false // A copy from outside a drain counts as newer content, and gains no grant.
@@ -50,7 +50,7 @@ func checkAgainstPlainStore(writes []*committedWrite, actual version) error {
 		}
 	}
 	hasOlderTags := actual.tags != 0 && actual.tags < ownerTagLabel
-	if actual.acl&^current.acl != 0 || hasOlderTags || isExact && (actual.acl != current.acl || actual.tags != current.tags) {
+	if actual.acl&^current.acl != 0 || hasOlderTags || (isExact && (actual.acl != current.acl || actual.tags != current.tags)) {
 		return fmt.Errorf("the current version of a single store has tags=%d and the ACL %s", current.tags, current.acl)
 	}
 	return nil

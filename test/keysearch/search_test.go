@@ -107,7 +107,7 @@ func (c candidate) canAppend(next *step, writes history, limits bounds) bool {
 		return false
 	}
 	linkEventCount := c.steps.countSteps((*step).isLinkEvent)
-	return linkEventCount < *maxLinkEventCount || linkEventCount == 0 && slices.Contains(writes, next)
+	return linkEventCount < *maxLinkEventCount || (linkEventCount == 0 && slices.Contains(writes, next))
 }
 
 // runCandidates runs each candidate on one of GOMAXPROCS deployments, and passes its index and outcome to report.

@@ -81,7 +81,7 @@ func (s *step) isFailover() bool {
 func (s *step) isLinkEvent() bool { return s.action >= actionRecoverSettings }
 
 func (s *step) addsVersion() bool {
-	return s.action == actionPut || s.action == actionCopy || s.action == actionDelete && !s.removesVersion()
+	return s.action == actionPut || s.action == actionCopy || (s.action == actionDelete && !s.removesVersion())
 }
 
 func (s *step) removesVersion() bool {

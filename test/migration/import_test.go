@@ -151,7 +151,7 @@ func (f *fixture) hasQueuedTombstones() bool {
 		metrics := string(require.Value(io.ReadAll(response.Body)))
 		f.RequireNoError(response.Body.Close())
 		for line := range strings.Lines(metrics) {
-			if response.StatusCode != http.StatusOK || strings.HasPrefix(line, "epochstore_shard_tombstones{") && !strings.HasSuffix(line, " 0\n") {
+			if response.StatusCode != http.StatusOK || (strings.HasPrefix(line, "epochstore_shard_tombstones{") && !strings.HasSuffix(line, " 0\n")) {
 				return true
 			}
 		}

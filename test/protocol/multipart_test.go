@@ -129,7 +129,7 @@ func checkConditionalUploads(c client) {
 	options.SetMatchETag(strings.Trim(etag, `"`))
 	for _, expectedCode := range []string{"", "PreconditionFailed"} {
 		_, err := c.cluster.NewClient(c.endpoint).PutObject(c.t.Context(), c.bucket, "key", strings.NewReader(content), int64(len(content)), options)
-		if minio.ToErrorResponse(err).Code != expectedCode || err != nil && expectedCode == "" {
+		if minio.ToErrorResponse(err).Code != expectedCode || (err != nil && expectedCode == "") {
 			c.t.Errorf("PutObject returned %v, expected the error code %q", err, expectedCode)
 		}
 	}

@@ -106,7 +106,7 @@ func checkPermissions(c client) {
 func (p permissionCase) isExpectedStatus(status int, cluster topology.Site, isAllowed bool) bool {
 	switch isStandby := cluster == topology.ClusterB; {
 	case isStandby && p.method != "GET" && p.method != "HEAD":
-		return status == 503 || status == 403 && !isAllowed
+		return status == 503 || (status == 403 && !isAllowed)
 	case isAllowed && slices.Contains(p.headers, "If-None-Match"):
 		return status == 412
 	case isAllowed:

@@ -97,7 +97,7 @@ func TestAccessLogHasEveryRequestWithTheBytesSent(t *testing.T) {
 			_, _ = connection.Close(), response.Body.Close()
 			time.Sleep(time.Second) // The log is flushed four times a second.
 			line, found := readAccessLog(f.t, path)[response.Header.Get("x-amz-request-id")]
-			if isCanceled := test.readLimit < objectSize; !found || !isCanceled && line.SentBytes != receivedSize || isCanceled && line.SentBytes >= objectSize {
+			if isCanceled := test.readLimit < objectSize; !found || (!isCanceled && line.SentBytes != receivedSize) || (isCanceled && line.SentBytes >= objectSize) {
 				f.t.Errorf("%s received %d bytes, but its line is %+v with found=%t", name, receivedSize, line, found)
 			}
 		}

@@ -18,7 +18,7 @@ import (
 func (m *machine) blockDataDisk() {
 	p := m.process
 	p.trap.Store(new(func(operation errorfs.Op) error {
-		isBlocked := isLogSync(operation) || operation.Kind == errorfs.OpFileSync && strings.HasSuffix(operation.Path, "/replicas/probe")
+		isBlocked := isLogSync(operation) || (operation.Kind == errorfs.OpFileSync && strings.HasSuffix(operation.Path, "/replicas/probe"))
 		for isBlocked && p.trap.Load() != nil && !p.hasCrashed() {
 			time.Sleep(time.Second)
 		}

@@ -26,7 +26,7 @@ func (f bucketFixture) requireBodies(site topology.Site, bodies map[string]strin
 	for key, expected := range bodies {
 		var response s3client.Response
 		require.NoError(f.t, client.Do(&s3client.Request{Method: http.MethodGet, Bucket: "simulation", Key: key}, &response))
-		if status := response.Header.StatusCode(); expected == "" && status < http.StatusInternalServerError || expected != "" && string(response.Body) != expected {
+		if status := response.Header.StatusCode(); (expected == "" && status < http.StatusInternalServerError) || (expected != "" && string(response.Body) != expected) {
 			f.t.Errorf("a GET of %s on cluster %s has status %d and body %.200q, expected %.20q", key, site, status, response.Body, expected)
 		}
 	}

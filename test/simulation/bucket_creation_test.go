@@ -22,7 +22,7 @@ func TestCreateBucketBesideDeleteBucketIsNeverNotFound(t *testing.T) {
 				for ; time.Now().Before(deadline) && !f.t.Failed(); time.Sleep(time.Millisecond) {
 					var response s3client.Response
 					err := client.Do(&s3client.Request{Method: method, Bucket: "contended"}, &response)
-					if status := response.Header.StatusCode(); err != nil || method == http.MethodPut && status != http.StatusOK && status != http.StatusServiceUnavailable {
+					if status := response.Header.StatusCode(); err != nil || (method == http.MethodPut && status != http.StatusOK && status != http.StatusServiceUnavailable) {
 						f.t.Errorf("%s has status %d and error %v, expected 200 or 503: %s", method, status, err, response.Body)
 					}
 				}

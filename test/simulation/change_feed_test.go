@@ -228,7 +228,7 @@ func TestClusterThatMissedTheStartOfAFeedAsksForAnInventory(t *testing.T) {
 		f.startStoppedMachines()
 		require.NoError(f.t, f.waitForStatus(chaos.CheckDrained))
 		// The standby either started its feed before the merge, or says that it did not.
-		if events := f.readChanges(topology.ClusterB, "cursor", cursor).Events; len(events) != 1 || events[0].Key != "key" && events[0].Kind != feed.EventReconcile {
+		if events := f.readChanges(topology.ClusterB, "cursor", cursor).Events; len(events) != 1 || (events[0].Key != "key" && events[0].Kind != feed.EventReconcile) {
 			t.Errorf("the standby returned %+v, expected the upload or a marker", events)
 		}
 	})

@@ -67,7 +67,7 @@ func TestSeededForcedFailoverPastUnknownEpochs(t *testing.T) {
 		}
 		i.forceFailover(a)
 		healLink := i.cutRoutes(func(r route) bool {
-			return r.from.GetSite() == b && r.to.GetSite() == a || r.from.GetSite() == a && r.to.GetSite() == b
+			return (r.from.GetSite() == b && r.to.GetSite() == a) || (r.from.GetSite() == a && r.to.GetSite() == b)
 		})
 		heal()
 		for _, m := range slices.Backward(stopped) {

@@ -76,7 +76,7 @@ func (p packedDrain) delayFragments(delay time.Duration, count int32) <-chan str
 	for _, m := range p.listMachines(topology.ClusterB) {
 		running := m.process
 		running.trap.Store(new(func(operation errorfs.Op) error {
-			if isFragmentSync(operation) || operation.Kind == errorfs.OpFileReadAt && strings.Contains(operation.Path, disk.FragmentDirectory) {
+			if isFragmentSync(operation) || (operation.Kind == errorfs.OpFileReadAt && strings.Contains(operation.Path, disk.FragmentDirectory)) {
 				if isFragmentSync(operation) && begunCount.Add(1) == count {
 					close(begun)
 				}

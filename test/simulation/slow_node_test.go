@@ -45,7 +45,7 @@ func (d *deployment) measureLongestRequest(driver *workload.Driver, excludedInde
 			for count := 0; node != excludedIndex && time.Now().Before(deadline); count++ {
 				kind := []history.Kind{history.Put, history.Get}[count%2]
 				operation := driver.Execute(workload.Request{Kind: kind, Key: uint32(node<<16 + count/2), Cluster: topology.ClusterA, Node: node})
-				if !operation.IsPrimary || kind == history.Put && !operation.IsAcknowledgedWrite() {
+				if !operation.IsPrimary || (kind == history.Put && !operation.IsAcknowledgedWrite()) {
 					d.t.Errorf("a request failed: %v", &operation)
 				}
 				longest[node] = max(longest[node], operation.End-operation.Start)

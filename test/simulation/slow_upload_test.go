@@ -65,7 +65,7 @@ func TestCompactFreesInterruptedUploadButNotSlowOne(t *testing.T) {
 				}
 				_, err := d.operator.Compact(t.Context())
 				require.NoError(t, err)
-				if upload, paths := <-uploaded, nodes[0].listFragmentFiles(); upload.IsAcknowledgedWrite() == isInterrupted || isInterrupted && len(paths) > 0 {
+				if upload, paths := <-uploaded, nodes[0].listFragmentFiles(); upload.IsAcknowledgedWrite() == isInterrupted || (isInterrupted && len(paths) > 0) {
 					t.Errorf("%v left the fragments %v", &upload, paths)
 				}
 			})

@@ -17,7 +17,7 @@ func (f *fixture) verifyBodies() *admin.BodyResult {
 	f.t.Helper()
 	output, err := f.TryCommand("verify", "--bodies", "--json", "--wait", "1s")
 	var result admin.VerifyResult
-	if json.Unmarshal([]byte(output), &result) != nil || result.Agree != (err == nil) || result.Agree && result.Bodies.UnreadableCount > 0 {
+	if json.Unmarshal([]byte(output), &result) != nil || result.Agree != (err == nil) || (result.Agree && result.Bodies.UnreadableCount > 0) {
 		f.t.Fatalf("verify printed %s with error %v", output, err)
 	}
 	return result.Bodies

@@ -16,7 +16,7 @@ func TestValidateRefusesAmbiguousAndUnsupportedRules(t *testing.T) {
 		"the same event":   {{ID: "1", Events: created, Prefix: "a", Suffix: "jpg"}, {ID: "2", Events: []string{"s3:ObjectCreated:Put"}, Prefix: "ab", Suffix: ".jpg"}},
 		"at most 100":      make(Rules, MaxRuleCount+1),
 	} {
-		if err := rules.Validate(); (err == nil) != (expected == "") || err != nil && !strings.Contains(err.Error(), expected) {
+		if err := rules.Validate(); (err == nil) != (expected == "") || (err != nil && !strings.Contains(err.Error(), expected)) {
 			t.Errorf("rules %+v give the error %v, expected %q", rules, err, expected)
 		}
 	}

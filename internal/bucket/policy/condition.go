@@ -54,13 +54,13 @@ func (c *condition) setOperator(name string) (operator, error) {
 	name, isOptional := strings.CutSuffix(name, "IfExists")
 	selected, found := operators[name]
 	switch {
-	case !found || isForAll && isForAny:
+	case !found || (isForAll && isForAny):
 		return selected, errors.New("the operator is not supported")
 	case selected.valueType&c.key.valueType == 0:
 		return selected, errors.New("the operator does not apply to the type of the key")
 	}
 	c.isNegated = selected.isNegated
-	c.needsAllValues = isForAll || c.isNegated && !isForAny
+	c.needsAllValues = isForAll || (c.isNegated && !isForAny)
 	c.holdsIfAbsent = isOptional || c.needsAllValues
 	return selected, nil
 }

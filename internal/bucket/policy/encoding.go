@@ -29,5 +29,5 @@ func (p *Policy) UnmarshalJSON(encoded []byte) error {
 
 // Equal reports whether two policies of one bucket have the same source. Either may be nil.
 func (p *Policy) Equal(other *Policy) bool {
-	return p == other || p.GetDocument() == other.GetDocument() && maps.Equal(p.source.Users, other.source.Users)
+	return p == other || (p.GetDocument() == other.GetDocument() && maps.Equal(p.source.Users, other.source.Users))
 }

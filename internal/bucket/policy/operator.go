@@ -126,7 +126,7 @@ func parseAddressOperand(text string, _ bool) (operand, error) {
 		return operand{}, fmt.Errorf("%q is not an IPv4 or IPv6 address or CIDR range", text)
 	}
 	return operand{
-		isSpecific: network.Bits() >= minSpecificIPv6Bits || network.Addr().Is4() && network.Bits() >= minSpecificIPv4Bits,
+		isSpecific: network.Bits() >= minSpecificIPv6Bits || (network.Addr().Is4() && network.Bits() >= minSpecificIPv4Bits),
 		// Only aws:SourceIp has typeAddress.
 		matchesValue: func(request *Request, _ string) bool { return network.Contains(request.SourceAddress) },
 	}, nil

@@ -190,7 +190,7 @@ func (p *parser) parseResources(members jsonObject) (resourceSet, error) {
 			continue
 		}
 		bucketARN, key, hasKey := strings.Cut(resource, "/")
-		if expected := resourceARNPrefix + p.policy.source.Bucket; bucketARN != expected || hasKey && key == "" {
+		if expected := resourceARNPrefix + p.policy.source.Bucket; bucketARN != expected || (hasKey && key == "") {
 			return set, fmt.Errorf("resource %q is neither %s nor %[2]s/KEY", resource, expected)
 		}
 		if !hasKey {

@@ -34,7 +34,7 @@ func ParseSession(document string) (*Policy, error) {
 // parseSessionResource returns a pattern for BUCKET and BUCKET/KEY.
 func (p *parser) parseSessionResource(resource string) (pattern, error) {
 	name, isARN := strings.CutPrefix(resource, resourceARNPrefix)
-	if !isARN && resource != "*" || name == "" {
+	if (!isARN && resource != "*") || name == "" {
 		return "", fmt.Errorf("resource %q is none of *, %sBUCKET and %[2]sBUCKET/KEY", resource, resourceARNPrefix)
 	}
 	return parsePattern(name, patternSyntax{hasWildcards: true, hasVariables: p.hasVariables})

@@ -62,7 +62,7 @@ func (o *auditOutbox) isRedundant(entry control.AuditEntry) bool {
 		o.recentEntries, o.countsByUser, o.windowStart = map[control.AuditEntry]bool{}, map[string]int{}, time.Now()
 	}
 	entry.Address = ""
-	if o.recentEntries[entry] || entry.Operator == "" && o.countsByUser[entry.User] >= maxUserEntriesPerWindow {
+	if o.recentEntries[entry] || (entry.Operator == "" && o.countsByUser[entry.User] >= maxUserEntriesPerWindow) {
 		return true
 	}
 	if o.recentEntries[entry] = true; entry.Operator == "" {

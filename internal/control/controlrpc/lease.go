@@ -83,7 +83,7 @@ func (s *leaseState) admitsWrite(now time.Time) bool { return s.isEligible && s.
 // admitsRead reports whether a new read runs under the lease. A pending switchover
 // stops writes at once, and the primary's reads only when the lease is voided or expires.
 func (s *leaseState) admitsRead(now time.Time) bool {
-	return (s.isEligible || s.isSwitchingOver() && s.site == s.configuration.GetPrimary()) && s.holdsLease(now)
+	return (s.isEligible || (s.isSwitchingOver() && s.site == s.configuration.GetPrimary())) && s.holdsLease(now)
 }
 
 func (s *leaseState) isSwitchingOver() bool { return s.hasData && s.configuration.IsSwitchingOver() }

@@ -293,7 +293,7 @@ func callLeader[Response any](ctx context.Context, r *Remote, method transport.M
 				return answer
 			case errors.Is(answer.err, transport.ErrNotAuthorized):
 				// Another voter may not know of the revocation yet, and may commit a submission.
-				if method != methodSubmit || len(outstanding) == 0 && !errors.Is(failure, control.ErrOutcomeUnknown) {
+				if method != methodSubmit || (len(outstanding) == 0 && !errors.Is(failure, control.ErrOutcomeUnknown)) {
 					return answer
 				}
 			case !errors.Is(answer.err, control.ErrNotLeader) && !errors.Is(answer.err, transport.ErrNotSent):
@@ -328,5 +328,5 @@ func (r *Remote) followVoters(ctx context.Context) {
 // isFinalResponse reports whether err is a success or a command's refusal.
 func isFinalResponse(err error) bool {
 	remote, isRemote := errors.AsType[*transport.Error](err)
-	return err == nil || isRemote && remote.Code >= 200 && !errors.Is(err, control.ErrNotLeader) && !errors.Is(err, control.ErrOutcomeUnknown)
+	return err == nil || (isRemote && remote.Code >= 200 && !errors.Is(err, control.ErrNotLeader) && !errors.Is(err, control.ErrOutcomeUnknown))
 }

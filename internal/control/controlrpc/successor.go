@@ -42,9 +42,9 @@ func (c *Client) checkSuccessor(next *control.Configuration) error {
 	if next.GetGeneration() <= known.GetGeneration() {
 		return nil
 	}
-	isMerged := next.IncludesState(known) || c.lastMerge.replacedRevision == known.Revision && c.lastMerge.successorRevision <= next.Revision
+	isMerged := next.IncludesState(known) || (c.lastMerge.replacedRevision == known.Revision && c.lastMerge.successorRevision <= next.Revision)
 	// A retired node may submit nothing, and a new group cannot take a merge without its first voters.
-	isAdoptable := isMerged && !slices.Contains(next.AwaitedNodes, c.self) || next.IsRetired(c.self) || next.SkipsEpochs && slices.Contains(next.InitialVoters, c.self)
+	isAdoptable := (isMerged && !slices.Contains(next.AwaitedNodes, c.self)) || next.IsRetired(c.self) || (next.SkipsEpochs && slices.Contains(next.InitialVoters, c.self))
 	if recorded := c.successor.Load(); recorded == nil || recorded.Revision < next.Revision {
 		c.successor.Store(next.WithCatalog(nil))
 		c.updateLease(func(state *leaseState) {

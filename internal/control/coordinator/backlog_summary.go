@@ -36,7 +36,7 @@ func (v *view) planBacklogSummary(cluster topology.Site) control.Command {
 		}
 	}
 	stored := c.BacklogSummaries[cluster]
-	if summary.Keys.IsOversized() || stored.Through == summary.Through && maps.EqualFunc(stored.Keys.Buckets, summary.Keys.Buckets, slices.Equal) {
+	if summary.Keys.IsOversized() || (stored.Through == summary.Through && maps.EqualFunc(stored.Keys.Buckets, summary.Keys.Buckets, slices.Equal)) {
 		return nil
 	}
 	return control.RecordBacklogSummary{Cluster: cluster, Summary: summary}

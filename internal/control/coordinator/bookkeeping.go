@@ -103,7 +103,7 @@ func (v *view) needsForwarding() bool {
 	isHeld := slices.ContainsFunc(v.configuration.ListNodeIDs(oldPrimary), func(node topology.NodeID) bool {
 		return v.isAlive(node) && v.reports[node].HoldsForwarding
 	})
-	return elapsed < controlrpc.ForwardingPeriod || isHeld && elapsed < controlrpc.MaxForwardingPeriod
+	return elapsed < controlrpc.ForwardingPeriod || (isHeld && elapsed < controlrpc.MaxForwardingPeriod)
 }
 
 // hasCopiedToForcedPeer reports whether the shipped versions of cluster cover the complete copy that a forced failover of its peer requested.

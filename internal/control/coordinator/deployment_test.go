@@ -270,7 +270,7 @@ func (d *deployment) watchWrites(site topology.Site, indexes ...int) func() time
 	longestWaits := make([]time.Duration, testNodeCount+1)
 	for index := range longestWaits {
 		node := d.getNode(site, index)
-		if node == nil || len(indexes) > 0 && !slices.Contains(indexes, index) {
+		if node == nil || (len(indexes) > 0 && !slices.Contains(indexes, index)) {
 			continue
 		}
 		writers.Go(func() {

@@ -47,7 +47,7 @@ func (d *failureDetector) planRound(v *view) control.Command {
 		return control.BeginEpoch{Cluster: c.GetPrimary().GetPeer(), Reason: control.ReasonAutomatic, ExpectedEpoch: c.Epoch}
 	}
 	// A submission waits for unreachable nodes, which must not delay a failover that is nearly due.
-	if c.Pending != nil || v.now.Sub(v.leaderSince) < reportLifetime || d.outageRounds > previousRounds && d.outageRounds < outageRoundCount {
+	if c.Pending != nil || v.now.Sub(v.leaderSince) < reportLifetime || (d.outageRounds > previousRounds && d.outageRounds < outageRoundCount) {
 		return nil
 	}
 	for _, site := range topology.Clusters {
@@ -124,7 +124,7 @@ func (v *view) isFailoverHeldDown() bool {
 func (d *failureDetector) listUnavailableShards(v *view, site topology.Site) (unavailable []topology.ShardID) {
 	recorded := v.configuration.Clusters[site].Health.UnavailableShards
 	for index, count := range d.silentRounds[site] {
-		if shard := topology.ShardID(index); count >= outageRoundCount || count > 0 && slices.Contains(recorded, shard) {
+		if shard := topology.ShardID(index); count >= outageRoundCount || (count > 0 && slices.Contains(recorded, shard)) {
 			unavailable = append(unavailable, shard)
 		}
 	}

@@ -89,7 +89,7 @@ func findShortestRoundTrips(measured nodeLatencies, isAvoided func(topology.Node
 				roundTrips = append(roundTrips, roundTrip)
 			}
 		}
-		if len(roundTrips) >= 2 || len(roundTrips) == 1 && isAvoided(node) {
+		if len(roundTrips) >= 2 || (len(roundTrips) == 1 && isAvoided(node)) {
 			shortest[node] = slices.Min(roundTrips)
 		}
 	}

@@ -118,7 +118,7 @@ func planEvacuation(v *view, site topology.Site, reports controlrpc.ShardReports
 		for _, from := range replicas {
 			// A shard makes one move at a time, unless a replica that is lost, or leaving and down, may be blocking it.
 			isLeaving := slices.Contains(v.configuration.Leaving, from)
-			if v.isLost(from) && !v.isReturning(site) || isLeaving && (cluster.Departing[shard] == nil || !v.isAlive(from)) {
+			if (v.isLost(from) && !v.isReturning(site)) || (isLeaving && (cluster.Departing[shard] == nil || !v.isAlive(from))) {
 				if move, found := placement.PlanReplacement(cluster.Placement, v.configuration.ListNodes(site), shard, from, targets); found {
 					return control.SetReplicas{Revision: v.configuration.Revision, Cluster: site, Move: move, IsRepair: !isLeaving}
 				}
@@ -139,7 +139,7 @@ func planCancellation(v *view, site topology.Site, report controlrpc.ShardReport
 		}
 		sources := slices.DeleteFunc(slices.Clone(nodes), func(node topology.Node) bool {
 			hasReturned := slices.Contains(cluster.Repairing, shard) && v.isAlive(node.ID) && !v.isEvacuating(node.ID)
-			return !slices.Contains(report.Voters, node.ID) || !hasReturned && !v.isNearlyFull(target)
+			return !slices.Contains(report.Voters, node.ID) || (!hasReturned && !v.isNearlyFull(target))
 		})
 		if move, found := placement.PlanReplacement(cluster.Placement, nodes, shard, target, sources); found {
 			return move, true

@@ -100,7 +100,7 @@ func (l *layout) planLeaderChange(targets []topology.NodeID) (Move, bool) {
 func (l *layout) findTarget(shard topology.ShardID, from topology.NodeID, targets []topology.NodeID) (topology.NodeID, bool) {
 	eligible := slices.DeleteFunc(slices.Clone(targets), func(target topology.NodeID) bool {
 		return slices.ContainsFunc(l.shards[shard], func(replica topology.NodeID) bool {
-			return replica == target || replica != from && l.domains[replica] == l.domains[target]
+			return replica == target || (replica != from && l.domains[replica] == l.domains[target])
 		})
 	})
 	if len(eligible) == 0 {

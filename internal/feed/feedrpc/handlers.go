@@ -75,7 +75,7 @@ func markCurrentVersions(replica *shard.Shard, changes []feed.Change) (marked []
 			currentRecords[key] = current
 		}
 		hasVersion, isDelete := current != nil && current.IsVisible(), change.Entry.Kind == feed.KindDelete
-		change.IsLatest = hasVersion && !isDelete && current.Content.Version == change.Entry.Content.Version || !hasVersion && isDelete
+		change.IsLatest = (hasVersion && !isDelete && current.Content.Version == change.Entry.Content.Version) || (!hasVersion && isDelete)
 		if marked = append(marked, change); hasVersion && isDelete {
 			uncovered := feed.NewEntry(key.MakeVersionKey(current.GetVersionID()), current)
 			uncovered.Kind, uncovered.Origin = feed.KindCurrent, change.Entry.Origin

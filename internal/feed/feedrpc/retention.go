@@ -75,7 +75,7 @@ func planTrim(log feed.Log, expiryTime int64, sizeLimit uint64) (command *shard.
 	}
 	size, pageCount := log.GetSize(), 0
 	err = log.ScanPages(log.Head, func(page *feed.Page) bool {
-		if page.End > log.Tail || !log.IsStopped && page.End > log.Start && page.Time >= expiryTime && size <= sizeLimit {
+		if page.End > log.Tail || (!log.IsStopped && page.End > log.Start && page.Time >= expiryTime && size <= sizeLimit) {
 			return false
 		}
 		command.End, size = page.End, log.TailBytes-page.EndBytes

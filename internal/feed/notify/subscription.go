@@ -153,7 +153,7 @@ func (s *subscription) deliverBatch(ctx context.Context) (isCaughtUp bool, err e
 	}
 	records := s.makeRecords(bucket, batch.Changes)
 	messages := encodeRecords(destination, records)
-	if isRestored || s.delivery.Cluster == 0 && s.mayHaveMissedStart() || batch.Gap != feed.GapNone {
+	if isRestored || (s.delivery.Cluster == 0 && s.mayHaveMissedStart()) || batch.Gap != feed.GapNone {
 		reason := fmt.Sprintf("events of shard %d have expired, or the shard was restored or rebuilt, or missed the start of its feed or of the rule", s.ID)
 		messages = append([][]byte{encodeNotice("epochstore:Reconcile", bucket.Name, reason, s.options.Now())}, messages...)
 	}

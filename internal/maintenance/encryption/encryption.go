@@ -179,7 +179,7 @@ func (s *Service) rotateIfDue(ctx context.Context) error {
 	}
 	keys := directory.GetFS().GetKeys().WithNewKey()
 	wrapped, err := s.options.MasterKey.Wrap(ctx, keys.Encode())
-	if err != nil || stored != nil && wrapped.MasterKeyID == stored.MasterKeyID {
+	if err != nil || (stored != nil && wrapped.MasterKeyID == stored.MasterKeyID) {
 		return err
 	}
 	if err := VerifyWrappedKeys(ctx, s.options.MasterKey, keys, wrapped); err != nil {

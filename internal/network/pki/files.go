@@ -49,7 +49,7 @@ func (a *Authority) SaveServer(directory, name string, hosts []string) error {
 
 // LoadAuthority returns the authority that signs: the one that Authority.Save wrote, or its successor after ActivateSuccessor.
 func LoadAuthority(directory string) (*Authority, error) {
-	if successor, isSigning, err := LoadSuccessor(directory); isSigning || err != nil && !errors.Is(err, ErrNoRotation) {
+	if successor, isSigning, err := LoadSuccessor(directory); isSigning || (err != nil && !errors.Is(err, ErrNoRotation)) {
 		return successor, err
 	}
 	return loadAuthorityFiles(directory)

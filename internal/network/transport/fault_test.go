@@ -197,7 +197,7 @@ func TestOutcomesMatchExecutions(t *testing.T) {
 				t.Errorf("seed %d: %d of %d calls ended", seed, len(outcomes), callCount)
 			}
 			for id, err := range outcomes {
-				if count := executions[id]; count > 1 || err == nil && count == 0 || errors.Is(err, transport.ErrNotSent) && count == 1 {
+				if count := executions[id]; count > 1 || (err == nil && count == 0) || (errors.Is(err, transport.ErrNotSent) && count == 1) {
 					t.Errorf("seed %d: call %s returned %v and ran %d times", seed, id, err, count)
 				}
 			}

@@ -29,7 +29,7 @@ func FuzzAssembleRequest(f *testing.F) {
 		receiver.assembleRequest(&Request{Payload: header, connection: c})
 		suffix := binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint32(nil, uint32(len(expected))), uint16(method))
 		isValid := len(header) == assemblePayloadSize && bytes.HasSuffix(header, suffix)
-		if isHandled != isValid || isValid && !bytes.Equal(received, expected) {
+		if isHandled != isValid || (isValid && !bytes.Equal(received, expected)) {
 			t.Errorf("the handler ran: %t, with %q; expected %t, with %q", isHandled, received, isValid, expected)
 		}
 		if len(header) >= requestIDSize && c.receivedPieces[string(header[:requestIDSize])] != nil {

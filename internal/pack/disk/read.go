@@ -84,7 +84,7 @@ func (d *Disk) readFragmentBlocks(id pack.FragmentID, firstIndex int64, buffer [
 func (d *Disk) openFragment(id pack.FragmentID, options ...vfs.OpenOption) (vfs.File, error) {
 	defer d.operations.endOperation(d.operations.beginOperation())
 	file, err := d.fs.Open(d.getFragmentPath(id), options...)
-	if d.isInodeDamage(err) || errors.Is(err, fs.ErrPermission) && d.CheckAttached(d.GetID()) == nil {
+	if d.isInodeDamage(err) || (errors.Is(err, fs.ErrPermission) && d.CheckAttached(d.GetID()) == nil) {
 		err = d.recordDamage(id, err)
 	}
 	return file, d.observeError(err)

@@ -66,7 +66,7 @@ func (r *reclaimer) reclaimIfDue(ctx context.Context) error {
 	}
 	totals, err := r.Shard.GetPackTotals()
 	r.lastRoundAt, r.lowestDeadShare = time.Now(), min(r.lowestDeadShare, getShardDeadShare(totals))
-	if err != nil || totals == r.settledTotals && policy == r.settledPolicy {
+	if err != nil || (totals == r.settledTotals && policy == r.settledPolicy) {
 		return err
 	}
 	isSettled, err := r.runRound(ctx, policy, r.selectClass)

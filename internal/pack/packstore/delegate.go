@@ -19,7 +19,7 @@ import (
 // It reports false if plan needs no decoding.
 func (v *View) selectDelegate(layout *pack.Layout, plan Plan) (topology.NodeID, bool) {
 	isLost := func(index int) bool { return v.getFragmentCondition(layout.Fragments[index]) == ConditionLost }
-	if plan.isSalvage || len(plan.indexes) > 0 && !slices.ContainsFunc(plan.indexes, isLost) {
+	if plan.isSalvage || (len(plan.indexes) > 0 && !slices.ContainsFunc(plan.indexes, isLost)) {
 		return 0, false
 	}
 	var holders []topology.NodeID

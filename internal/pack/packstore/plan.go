@@ -42,7 +42,7 @@ func (v *View) GetCondition(id topology.DiskID) Condition {
 // delay. That is a reason to rebuild its fragments, but no evidence that they are destroyed.
 func (v *View) isGone(id topology.DiskID) bool {
 	node := v.findNode(id.GetNode())
-	return node == nil || node.isLost || node.report != nil && node.report.findDisk(id) == nil
+	return node == nil || node.isLost || (node.report != nil && node.report.findDisk(id) == nil)
 }
 
 // IsUnrecoverable reports whether the fragment at index can be neither moved nor rebuilt until a disk enters service.

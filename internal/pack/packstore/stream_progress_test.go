@@ -23,7 +23,7 @@ func TestBackgroundWriteOutlastsStreamTimeoutOnlyWhileTheDiskProgresses(t *testi
 			}
 			start := time.Now()
 			_, err := c.nodes[0].Write(scheduler.WithClass(t.Context(), scheduler.ClassIngest), c.reserveID(), make([]byte, pieceCount*disk.PieceSize), pack.FullStrength)
-			if elapsed := time.Since(start); !errors.Is(err, expectedError) || elapsed < streamTimeout || err != nil && elapsed >= pieceDelay {
+			if elapsed := time.Since(start); !errors.Is(err, expectedError) || elapsed < streamTimeout || (err != nil && elapsed >= pieceDelay) {
 				t.Errorf("pieceDelay=%v: Write returned %v after %v, expected %v after at least %v", pieceDelay, err, elapsed, expectedError, streamTimeout)
 			}
 		})

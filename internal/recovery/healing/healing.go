@@ -105,7 +105,7 @@ func (h *packHealer) healIfDue(ctx context.Context) error {
 	}
 	h.unreadableCount++
 	isPowerOfTwo := h.unreadableCount&(h.unreadableCount-1) == 0
-	if h.unreadableCount == 1 || !isPowerOfTwo && h.unreadableCount%maxRetryFactor != 0 {
+	if h.unreadableCount == 1 || (!isPowerOfTwo && h.unreadableCount%maxRetryFactor != 0) {
 		return nil
 	}
 	ctx = scheduler.WithClass(ctx, scheduler.ClassRepair)

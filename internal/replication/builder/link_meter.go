@@ -126,7 +126,7 @@ func (m *LinkMeter) recordChange(node topology.NodeID, waitingChange int, admitt
 		delete(m.waitingCounts, node)
 	}
 	m.byteCount += admittedBytes
-	m.hasPlainBodies = m.hasPlainBodies || node == 0 && admittedBytes > 0
+	m.hasPlainBodies = m.hasPlainBodies || (node == 0 && admittedBytes > 0)
 }
 
 func (m *LinkMeter) observeRoundTrip(roundTrip time.Duration) {
@@ -165,7 +165,7 @@ func (m *LinkMeter) advanceLocked() {
 		}
 	}
 	elapsed := now.Sub(m.periodStart)
-	if m.byteCount < ampleRate && (elapsed < meterPeriod || elapsed < maxPeriod && len(m.roundTrips) < minPieceCount) {
+	if m.byteCount < ampleRate && (elapsed < meterPeriod || (elapsed < maxPeriod && len(m.roundTrips) < minPieceCount)) {
 		return
 	}
 	m.previousRate, m.rate = m.rate, float64(m.byteCount)/elapsed.Seconds()

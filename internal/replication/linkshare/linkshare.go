@@ -178,7 +178,7 @@ func (s *Service) handOverBodies(helper topology.NodeID) bool {
 	}
 	for byteCount := int64(0); s.waiters.Len() > 0 && byteCount < grantSize; {
 		next := s.waiters.Front().Value.(*waiter)
-		if !next.isUrgent && time.Since(s.urgentAt) < urgentHoldTime || !s.forwardedBytes.TryAcquire(next.byteCount) {
+		if (!next.isUrgent && time.Since(s.urgentAt) < urgentHoldTime) || !s.forwardedBytes.TryAcquire(next.byteCount) {
 			break
 		}
 		s.waiters.Remove(s.waiters.Front())

@@ -15,7 +15,7 @@ func IsAllowed(user, owner object.UserID, grants []object.Grant, permission obje
 	}
 	var held object.Permission
 	for _, grant := range grants {
-		if grant.Grantee == object.AllUsers || isAuthenticated && (grant.Grantee == user || grant.Grantee == object.AuthenticatedUsers) {
+		if grant.Grantee == object.AllUsers || (isAuthenticated && (grant.Grantee == user || grant.Grantee == object.AuthenticatedUsers)) {
 			held |= grant.Permission
 		}
 	}

@@ -101,7 +101,7 @@ func ParseQuery(fields Fields, rawQuery string) (Fields, error) {
 func (r *Request) copyQueryToHeaders() error {
 	for _, parameter := range r.Query {
 		name := strings.ToLower(parameter.Name)
-		if !strings.HasPrefix(name, "x-amz-") && name != "content-md5" || isPresignParameter(parameter.Name) {
+		if (!strings.HasPrefix(name, "x-amz-") && name != "content-md5") || isPresignParameter(parameter.Name) {
 			continue
 		}
 		switch value, found := r.Headers.Lookup(name); {

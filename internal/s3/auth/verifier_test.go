@@ -152,7 +152,7 @@ func FuzzAuthenticate(f *testing.F) {
 			return
 		}
 		identity, err := verifier.Authenticate(&request)
-		if identity.User != "" || err != nil && s3error.GetCode(err) == "" {
+		if identity.User != "" || (err != nil && s3error.GetCode(err) == "") {
 			t.Fatalf("Authenticate returned user %q and error %v", identity.User, err)
 		}
 	})

@@ -177,7 +177,7 @@ func (a *account) isRefusing(timeout time.Duration) bool {
 	if a.timedOutAt.IsZero() || time.Since(a.timedOutAt) >= RefusalPeriod {
 		return false
 	}
-	return a.isStalled || a.waiters.Len() > 0 && time.Since(a.getOldestWaiter().queuedAt) > timeout/4
+	return a.isStalled || (a.waiters.Len() > 0 && time.Since(a.getOldestWaiter().queuedAt) > timeout/4)
 }
 
 func (s *Semaphore) isLightLocked(owner *account) bool {

@@ -69,7 +69,7 @@ func observeUpload(replica *shard.Shard, uploadKey object.Key, isOpen bool) ([]o
 		if key.IsObjectOrVersion() {
 			return !isOpen && key.GetObjectKey() == uploadKey.GetObjectKey()
 		}
-		return key == uploadKey || key.GetNamespace() == object.NamespaceParts && key.GetUploadKey() == uploadKey
+		return key == uploadKey || (key.GetNamespace() == object.NamespaceParts && key.GetUploadKey() == uploadKey)
 	}
 	return []observation{{shard: replica, version: version, includesKey: includesKey}}, err
 }

@@ -96,7 +96,7 @@ func (s *Server) replyWithRecord(request Request, input *objectRequest, settledE
 		return err
 	}
 	record, body, packed, err := request.Shard.LocateObject(input.Key, buffer[:], func(record *object.Record, isPacked bool) bool {
-		return record.Content.Size <= input.MaxBodySize || isPacked && input.MaxBodySize > 0
+		return record.Content.Size <= input.MaxBodySize || (isPacked && input.MaxBodySize > 0)
 	})
 	if err != nil {
 		return err
@@ -115,7 +115,7 @@ func (s *Server) replyWithRecord(request Request, input *objectRequest, settledE
 		Revision: request.Shard.GetRevision(), Record: record, Packed: packed, AccessLimits: limits,
 		Pull: request.pull, Pending: pending, Unpulled: request.unpulled, SettledEpoch: settledEpoch, ShippedIncarnation: shippedIncarnation,
 	})
-	if !s.isForwarded(request.From) || record == nil && !input.Key.IsCurrentVersion() {
+	if !s.isForwarded(request.From) || (record == nil && !input.Key.IsCurrentVersion()) {
 		return request.replyWithBody(header, body)
 	}
 	body = bytes.Clone(body) // The reply may outlive buffer.

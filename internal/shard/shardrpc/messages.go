@@ -137,7 +137,7 @@ type ListQuery struct {
 // matchesPrefix reports whether a change to key can affect the listing.
 func (q *ListQuery) matchesPrefix(key object.Key) bool {
 	isPrefix, key := key.GetNamespace() == object.NamespacePrefixes, key.GetObjectKey()
-	return key.Bucket == q.Bucket && (strings.HasPrefix(key.Name, q.Prefix) || isPrefix && strings.HasPrefix(q.Prefix, key.Name))
+	return key.Bucket == q.Bucket && (strings.HasPrefix(key.Name, q.Prefix) || (isPrefix && strings.HasPrefix(q.Prefix, key.Name)))
 }
 
 // ListPosition orders the entries of a listing.

@@ -82,7 +82,7 @@ func (s *Server) startPullForRead(request *Request, key object.Key) (isWaiting b
 func findDependency(write *shard.Write, method transport.Method) *writeDependency {
 	// A bound edit without a condition names no content. A pull would bind it to content that its user has not seen.
 	isBound := write.EditFlags&shard.EditBound != 0
-	isConditional := write.Condition != nil || isBound && write.IsRevocation()
+	isConditional := write.Condition != nil || (isBound && write.IsRevocation())
 	// A copy onto itself fails without a source. Other unconditional edits succeed on an absent key.
 	if isSelfCopy := write.Operation == shard.OperationEdit && write.Registers.Has(object.HeadersRegister); isConditional || isBound || isSelfCopy {
 		return &writeDependency{Key: write.GetReadKey(), Method: method, IsOnExistence: !isConditional}

@@ -125,7 +125,7 @@ func (r *Router) repeatAttempt(ctx context.Context, address Address, call attemp
 			deadline = call.deadline
 		}
 		// Replication needs no outcome. It builds a new request, whereas a refused one may never succeed.
-		isFinal := call.sendPaced != nil || failure.isRefusal && call.lane == transport.LaneReplication
+		isFinal := call.sendPaced != nil || (failure.isRefusal && call.lane == transport.LaneReplication)
 		// The cause is formatted, not wrapped: it describes only the last attempt.
 		if isFinal || !r.waitBeforeRetry(ctx, attemptCount, deadline) {
 			if mayHaveEffect {

@@ -36,7 +36,7 @@ func (f *FS) ListOutdatedFiles(path string, isExcluded func(path string) bool) (
 		return []OutdatedFile{{Path: path, MayBePlaintext: true}}, nil
 	case info.IsDir():
 		return f.listOutdatedEntries(path, isExcluded)
-	case info.Size() == 0 || keys.isEmpty() || found != nil && found.keyID == keys.getCurrentID():
+	case info.Size() == 0 || keys.isEmpty() || (found != nil && found.keyID == keys.getCurrentID()):
 		return nil, nil
 	}
 	return []OutdatedFile{{Path: path, MayBePlaintext: found == nil}}, nil

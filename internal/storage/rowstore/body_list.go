@@ -112,7 +112,7 @@ func (w *bodyListWriter) observeRead(key []byte, body Body) {
 // listBody adds an entry for the row at key, if body is in the log.
 func (b *Batch) listBody(key []byte, body Body) {
 	w := &b.lists
-	if !body.IsInLog() || body == w.readBody && bytes.Equal(key, w.readKey) {
+	if !body.IsInLog() || (body == w.readBody && bytes.Equal(key, w.readKey)) {
 		return
 	}
 	if w.segment != body.Location.Segment || len(w.page) >= bodyListPageBytes {

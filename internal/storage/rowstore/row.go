@@ -73,7 +73,7 @@ func (s *Store) matchesDescription(row Row, described *snapshot.Row) bool {
 		return false
 	}
 	hasSameBody := s.options.HasSameBody
-	return bytes.Equal(row.Value, described.Value) || row.Body.IsInLog() && hasSameBody != nil && hasSameBody(described.Key, row.Value, described.Value)
+	return bytes.Equal(row.Value, described.Value) || (row.Body.IsInLog() && hasSameBody != nil && hasSameBody(described.Key, row.Value, described.Value))
 }
 
 // An encoded row is one byte that holds the length of the body reference, the

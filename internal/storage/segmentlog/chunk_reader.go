@@ -85,7 +85,7 @@ func (r *chunkReader) readRange(offset, length int, isStored bool) []byte {
 
 // selectChunk sets current. It reads ahead unless the scan has jumped.
 func (r *chunkReader) selectChunk(index int) {
-	isSequential := r.current == nil || r.current.index < index && index <= r.current.index+readAheadChunkCount
+	isSequential := r.current == nil || (r.current.index < index && index <= r.current.index+readAheadChunkCount)
 	r.current = r.startLoading(index)
 	for next := index + 1; isSequential && next <= index+readAheadChunkCount && next*chunkSize < r.size; next++ {
 		r.startLoading(next)

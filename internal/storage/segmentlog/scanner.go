@@ -50,7 +50,7 @@ func (s *segmentScanner) loadSalt() (err error) {
 	if !errors.Is(err, errInvalidSegmentHeader) {
 		return err
 	}
-	if first, isValid := s.deriveSaltAt(segmentHeaderSize); isValid && s.hasSuccessor(segmentHeaderSize, first) || s.searchForSalt() {
+	if first, isValid := s.deriveSaltAt(segmentHeaderSize); (isValid && s.hasSuccessor(segmentHeaderSize, first)) || s.searchForSalt() {
 		return nil
 	}
 	return err
@@ -79,7 +79,7 @@ func (s *segmentScanner) searchForSalt() (found bool) {
 	for offset := segmentHeaderSize; offset < s.size; offset++ {
 		header, isValid := s.deriveSaltAt(offset)
 		isKnown := found && s.salt == salt
-		if !isValid || !isKnown && !s.hasSuccessor(offset, header) {
+		if !isValid || (!isKnown && !s.hasSuccessor(offset, header)) {
 			continue
 		}
 		if found && !isKnown {
@@ -147,7 +147,7 @@ func (s *segmentScanner) findTail(tail int) int {
 			break
 		}
 		end := offset + header.getRecordSize()
-		if payload, isIntact := s.parsePayload(offset, header); payload == nil || !isIntact && s.hasUnwrittenSector(offset, end) {
+		if payload, isIntact := s.parsePayload(offset, header); payload == nil || (!isIntact && s.hasUnwrittenSector(offset, end)) {
 			break
 		}
 		tail = end

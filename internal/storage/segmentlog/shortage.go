@@ -19,12 +19,12 @@ const (
 
 // AdmitsUpload reports whether a command of byteCount bytes may add an object or a part of one.
 func (s Shortage) AdmitsUpload(byteCount int) bool {
-	return s == ShortageNone || s < ShortageNoUploads && byteCount <= maxUploadBytes>>s
+	return s == ShortageNone || (s < ShortageNoUploads && byteCount <= maxUploadBytes>>s)
 }
 
 // AdmitsEdit reports whether a command of byteCount bytes may change an object's metadata.
 func (s Shortage) AdmitsEdit(byteCount int) bool {
-	return s.AdmitsUpload(byteCount) || s < ShortageNoEdits && byteCount <= maxSmallEditBytes
+	return s.AdmitsUpload(byteCount) || (s < ShortageNoEdits && byteCount <= maxSmallEditBytes)
 }
 
 // AdmitsDelete reports whether a command may remove objects.

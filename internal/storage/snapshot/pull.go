@@ -141,7 +141,7 @@ func pullBodies(ctx context.Context, call Caller, target Target, rows []Row) err
 		return err
 	}
 	for index, row := range rows {
-		if index >= len(output.Bodies) || len(output.Bodies[index]) > 0 && !row.MatchesBody(output.Bodies[index]) {
+		if index >= len(output.Bodies) || (len(output.Bodies[index]) > 0 && !row.MatchesBody(output.Bodies[index])) {
 			return fmt.Errorf("the exported body of row %q is missing or fails its checksum", row.Key)
 		}
 	}

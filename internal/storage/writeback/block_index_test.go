@@ -34,7 +34,7 @@ func TestBlockIndexMatchesBinarySearch(t *testing.T) {
 		for range 100 {
 			key := drawKey()
 			expectedIndex, _ := slices.BinarySearchFunc(separators, key, bytes.Compare)
-			if handle, found := blocks.findBlock(key); found != (expectedIndex < blockCount) || found && handle != handles[expectedIndex] {
+			if handle, found := blocks.findBlock(key); found != (expectedIndex < blockCount) || (found && handle != handles[expectedIndex]) {
 				t.Fatalf("findBlock(%q) = %v, %t; expected block %d of %d", key, handle, found, expectedIndex, blockCount)
 			}
 		}

@@ -132,7 +132,7 @@ func (s *Store) removeObsoleteFiles(ctx context.Context) error {
 		}
 	}
 	obsolete = slices.DeleteFunc(obsolete, func(name string) bool {
-		return name == flushFileName || !isManifest(name) && !strings.HasSuffix(name, ".sst")
+		return name == flushFileName || (!isManifest(name) && !strings.HasSuffix(name, ".sst"))
 	})
 	for err == nil && len(obsolete) > 0 {
 		if err = wait.Sleep(ctx, compactionPollInterval); err == nil && slices.ContainsFunc(obsolete, isManifest) {

@@ -21,7 +21,7 @@ type cursorHead struct {
 
 func (h *cursorHead) precedes(other *cursorHead) bool {
 	order := bytes.Compare(h.key, other.key)
-	return order < 0 || order == 0 && h.index < other.index
+	return order < 0 || (order == 0 && h.index < other.index)
 }
 
 // merger returns the latest version of each key, deletions included. Its methods return nil at the end.

@@ -193,7 +193,7 @@ func (r *modelRun) checkIterator(iterator *Iterator, lower, upper string, rows m
 		index, _ := slices.BinarySearch(keys, target)
 		isValid := iterator.SeekGE([]byte(target))
 		for range 1 + r.random.IntN(20) {
-			if isValid != (index < len(keys)) || isValid && (string(iterator.Key()) != keys[index] || string(iterator.Value()) != rows[keys[index]]) {
+			if isValid != (index < len(keys)) || (isValid && (string(iterator.Key()) != keys[index] || string(iterator.Value()) != rows[keys[index]])) {
 				r.t.Fatalf("an iterator over [%q, %q) differs at index %d of %d, after a seek to %q", lower, upper, index, len(keys), target)
 			}
 			isValid, index = isValid && iterator.Next(), index+1

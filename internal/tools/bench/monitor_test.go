@@ -50,7 +50,7 @@ func TestWaitEndsWhenNodeFailsOrNothingShips(t *testing.T) {
 					time.AfterFunc(faultTime-time.Second, func() { time.AfterFunc(time.Second, watch.suspendWatch()) })
 				}
 				_, err := m.waitForSample(ctx, func(current sample) bool { return current.isDrained })
-				if (err == nil) != (test.expectedError == "") || err != nil && !strings.Contains(err.Error(), test.expectedError) ||
+				if (err == nil) != (test.expectedError == "") || (err != nil && !strings.Contains(err.Error(), test.expectedError)) ||
 					(time.Since(start)-test.expectedDuration).Abs() > time.Second {
 					t.Errorf("the wait returned %v after %v, expected %q after %v", err, time.Since(start), test.expectedError, test.expectedDuration)
 				}

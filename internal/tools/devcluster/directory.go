@@ -65,7 +65,7 @@ func (c *Cluster) openDeployment() (listener net.Listener, err error) {
 	nodeCount, diskCount := len(c.file.GetInitialNodes())/2, max(1, len(c.file.PackDirectories))
 	if cmp.Or(c.options.NodeCount, nodeCount) != nodeCount || cmp.Or(c.options.BasePort, c.basePort) != c.basePort ||
 		cmp.Or(c.options.ShardCount, c.file.ShardCount) != c.file.ShardCount || cmp.Or(c.options.DiskCount, diskCount) != diskCount ||
-		c.options.HTTPS && c.file.GetS3Scheme() != "https" || c.options.ManualFailover && c.file.AutomaticFailover || c.options.NoEncryption && len(c.file.MasterKeys) > 0 {
+		(c.options.HTTPS && c.file.GetS3Scheme() != "https") || (c.options.ManualFailover && c.file.AutomaticFailover) || (c.options.NoEncryption && len(c.file.MasterKeys) > 0) {
 		return nil, fmt.Errorf("%s holds a cluster with other settings (nodes %d, shards %d, disks %d, base port %d, %s, automatic failover %t, encryption %t)",
 			c.options.Directory, nodeCount, c.file.ShardCount, diskCount, c.basePort, c.file.GetS3Scheme(), c.file.AutomaticFailover, len(c.file.MasterKeys) > 0)
 	}

@@ -83,7 +83,7 @@ func (c *Cluster) requireRunningProcess(id topology.NodeID) (*process, error) {
 // The node becomes a member when an operator adds it to the deployment.
 func (c *Cluster) AddNode(site topology.Site) (topology.Node, error) {
 	index := len(c.ListNodes(site))
-	if index >= maxNodeCount || site == topology.Witness && index >= maxWitnessCount {
+	if index >= maxNodeCount || (site == topology.Witness && index >= maxWitnessCount) {
 		return topology.Node{}, fmt.Errorf("the block of ports has no room for node number %d at site %s", index+1, site)
 	}
 	node := c.describeNode(topology.NewNodeID(site, index))

@@ -79,7 +79,7 @@ func (c *Cluster) startNodes(ids []topology.NodeID) error {
 	started := make([]*process, len(ids))
 	var group errgroup.Group
 	for index, id := range ids {
-		if current := c.processes[id]; current != nil && !current.hasExited() || c.file.HasSuccessor(id) {
+		if current := c.processes[id]; (current != nil && !current.hasExited()) || c.file.HasSuccessor(id) {
 			continue
 		}
 		group.Go(func() error {

@@ -161,7 +161,7 @@ func TestCheckScriptedHistories(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			report := checkSequence(test.options, test.operations)
 			isReported := slices.ContainsFunc(report.Violations, func(violation Violation) bool { return violation.Rule == test.expected })
-			if test.expected == "" && report.ViolationCount > 0 || test.expected != "" && !isReported {
+			if (test.expected == "" && report.ViolationCount > 0) || (test.expected != "" && !isReported) {
 				t.Errorf("expected rule %q, got %v", test.expected, report.GetError())
 			}
 		})

@@ -100,8 +100,8 @@ func (c *keyChecker) attributeRead(read *Operation) {
 		} else if index == ACLIndex && read.Observed.Has(register) && !c.showsEarlyRevocation(read, source) {
 			c.recordObservedACL(source, read.Values[index])
 		}
-		if !source.registers.Has(register) || source.isDelete() || !source.isRevealed && source.operation.Start > read.End ||
-			read.Observed.Has(register) && read.Values[index] != source.values[index] && (index != ACLIndex || !c.showsEarlyRevocation(read, source)) {
+		if !source.registers.Has(register) || source.isDelete() || (!source.isRevealed && source.operation.Start > read.End) ||
+			(read.Observed.Has(register) && read.Values[index] != source.values[index] && (index != ACLIndex || !c.showsEarlyRevocation(read, source))) {
 			c.addViolation(RuleProvenance, "the %s register of %v does not come from %v", object.RegisterNames[index], read, source.operation)
 			return
 		}

@@ -53,16 +53,16 @@ func isDateKnownToIssuer(earlier, later *Operation) bool {
 	writerEpoch := later.Versions[ContentIndex].GetEpoch()
 	// A shard that has written in the primary's epoch replaces the date of drained content in the merge itself.
 	isDatedByPrimary := later.IsPrimary && max(writerEpoch, slices.Max(earlier.Versions[:]).GetEpoch()) == later.Epoch
-	return isDatedByPrimary || earlier.Versions[ContentIndex].GetEpoch() == writerEpoch && (earlier.Epoch == writerEpoch || later.Epoch == writerEpoch)
+	return isDatedByPrimary || (earlier.Versions[ContentIndex].GetEpoch() == writerEpoch && (earlier.Epoch == writerEpoch || later.Epoch == writerEpoch))
 }
 
 // checkDateOrder checks that newer content has a later date, or the same if one epoch gave both within a second.
 func (c *keyChecker) checkDateOrder(earlier, later *Operation) {
 	from, to := earlier.Versions[ContentIndex], later.Versions[ContentIndex]
-	if from >= to || earlier.LastModified < later.LastModified || earlier.LastModified == later.LastModified && c.mayShareDate(earlier, to) {
+	if from >= to || earlier.LastModified < later.LastModified || (earlier.LastModified == later.LastModified && c.mayShareDate(earlier, to)) {
 		return
 	}
-	if !c.options.LosesDeletedDates || !c.hasUnknownDelete(later.End) && !slices.ContainsFunc(c.deletes, func(deletion *commit) bool { return from < deletion.version && deletion.version < to }) {
+	if !c.options.LosesDeletedDates || (!c.hasUnknownDelete(later.End) && !slices.ContainsFunc(c.deletes, func(deletion *commit) bool { return from < deletion.version && deletion.version < to })) {
 		c.addViolation(RuleLastModified, "%v has the date %d, but %v had %d", later, later.LastModified, earlier, earlier.LastModified)
 	}
 }

@@ -23,7 +23,7 @@ func (c *keyChecker) showsEarlyRevocation(read *Operation, edit *commit) bool {
 	}
 	isLaterUpload := func(write *Operation) bool {
 		return write.Kind.GetWrittenRegisters().Has(object.ContentRegister) && !write.Kind.IsDelete() && write.Start < read.End &&
-			(write.Outcome == Unknown || write.IsAcknowledgedWrite() && write.GetLatestVersion() > edit.version)
+			(write.Outcome == Unknown || (write.IsAcknowledgedWrite() && write.GetLatestVersion() > edit.version))
 	}
 	return slices.ContainsFunc(c.answered, isLaterUpload) || slices.ContainsFunc(c.unknown, isLaterUpload)
 }

@@ -40,7 +40,7 @@ func TestOnlyARevocationAfterAForcedFailoverMayOvertakeAnEdit(t *testing.T) {
 			read.Values[ACLIndex] = test.shownACL
 			report := checkSequence(Options{}, append(operations, read))
 			isRejected := slices.ContainsFunc(report.Violations, func(violation Violation) bool { return violation.Rule == RuleAtomicity })
-			if test.isAccepted && report.ViolationCount > 0 || !test.isAccepted && !isRejected {
+			if (test.isAccepted && report.ViolationCount > 0) || (!test.isAccepted && !isRejected) {
 				t.Errorf("the report is %v; acceptance is expected: %t", report.GetError(), test.isAccepted)
 			}
 		})

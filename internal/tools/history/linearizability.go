@@ -65,7 +65,7 @@ func (s modelState) applyOperation(operation *Operation, mayLoseGrants bool) (bo
 func (s modelState) applyWrite(write *Operation, mayLoseGrants bool) (bool, modelState) {
 	if write.Kind.IsEdit() && s.isAbsent() {
 		// A node can learn later than another that the older epochs have drained.
-		return write.Outcome == Unknown || write.Kind.canEditAbsentKey() && !write.IsDrained && !s.isDeleted, s
+		return write.Outcome == Unknown || (write.Kind.canEditAbsentKey() && !write.IsDrained && !s.isDeleted), s
 	}
 	registers, isACLKnown := write.GetWrittenRegisters(), s.known.Has(object.ACLRegister)
 	mayStayPrivate := mayLoseGrants && isACLKnown && s.values[ACLIndex] == PrivateACL

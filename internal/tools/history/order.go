@@ -78,7 +78,7 @@ func (c *keyChecker) checkRealTimeOrder() {
 			return hasEnded
 		})
 		bound := floors[operation.Cluster]
-		if operation.IsAcknowledgedWrite() || operation.IsPrimary && (operation.IsDrained || operation.Pull == PullMerged) {
+		if operation.IsAcknowledgedWrite() || (operation.IsPrimary && (operation.IsDrained || operation.Pull == PullMerged)) {
 			bound.raiseTo(&floors[operation.Cluster.GetPeer()])
 		} else if c.options.OnStaleRead != nil && operation.IsPrimary && !operation.Kind.IsWrite() {
 			c.reportIfStale(operation, bound, &floors[operation.Cluster.GetPeer()])
@@ -120,7 +120,7 @@ func (c *keyChecker) checkWriteOrder(write *Operation, bound *floor) {
 	for index, version := range bound.versions {
 		// The floor that an absence proves is a bound, which the version of a concurrent write may equal.
 		proof := bound.proofs[index]
-		if version > write.GetLatestVersion() || version == write.GetLatestVersion() && proof.Versions[index] == version {
+		if version > write.GetLatestVersion() || (version == write.GetLatestVersion() && proof.Versions[index] == version) {
 			c.addViolation(RuleVersionOrder, "%v is not ordered after %v", write, proof)
 			return
 		}

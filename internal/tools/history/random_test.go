@@ -49,7 +49,7 @@ func (s *modelStore) shipRecord(from topology.Site) {
 		if version > destination.versions[index] {
 			destination.versions[index], destination.values[index] = version, source.values[index]
 		}
-		if edit, other := source.edits[index], &destination.edits[index]; edit.content > other.content || edit.content == other.content && edit.version > other.version {
+		if edit, other := source.edits[index], &destination.edits[index]; edit.content > other.content || (edit.content == other.content && edit.version > other.version) {
 			*other = edit
 		}
 	}

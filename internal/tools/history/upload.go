@@ -83,7 +83,7 @@ func (u *Upload) CheckListing(exists bool, parts []Part) error {
 
 // CheckObject checks the final content of Key, which is zero if there is no object.
 func (u *Upload) CheckObject(value Value) error {
-	if value == 0 && u.end != Succeeded || value == u.objectValue && !u.IsOpen() {
+	if (value == 0 && u.end != Succeeded) || (value == u.objectValue && !u.IsOpen()) {
 		return nil
 	}
 	return fmt.Errorf("%s has the content %d after an end of its upload with content %d and outcome %q", u.Key, value, u.objectValue, u.end)

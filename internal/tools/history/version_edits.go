@@ -39,9 +39,9 @@ func (k *VersionedKey) RecordEdit(reply *Operation, edit VersionEdit) {
 	mayBeTarget, mayBeHidden := !edit.IsNamed, k.hasUnknownAddition
 	for index, version := range slices.Backward(k.versions) {
 		mayBeHidden = mayBeHidden || index < max(k.expirableCount, k.beneathNullMarkerCount)
-		isReachedAtOnce := index == foundIndex || isRevocation && foundIndex >= 0 && index > foundIndex
-		mayBeReached := mayBeTarget || isRevocation && foundIndex < 0 || edit.FoundID == NullVersionID && version.isNull()
-		if values := &version.values[edit.Register]; isReachedAtOnce || mayBeTarget && !mayBeHidden {
+		isReachedAtOnce := index == foundIndex || (isRevocation && foundIndex >= 0 && index > foundIndex)
+		mayBeReached := mayBeTarget || (isRevocation && foundIndex < 0) || (edit.FoundID == NullVersionID && version.isNull())
+		if values := &version.values[edit.Register]; isReachedAtOnce || (mayBeTarget && !mayBeHidden) {
 			*values = []Value{edit.Value}
 		} else if mayBeReached {
 			*values = append(*values, edit.Value)
@@ -50,7 +50,7 @@ func (k *VersionedKey) RecordEdit(reply *Operation, edit VersionEdit) {
 		case edit.setsACL(PrivateACL) && isReachedAtOnce:
 			version.privateIn = append(version.privateIn, reply.Cluster)
 		// During a drain, a cluster derives the target from the part of the backlog that it has.
-		case edit.setsACL(PublicACL) && (isReachedAtOnce || mayBeReached || !edit.IsNamed && !reply.IsDrained):
+		case edit.setsACL(PublicACL) && (isReachedAtOnce || mayBeReached || (!edit.IsNamed && !reply.IsDrained)):
 			version.privateIn = nil
 		}
 		if len(version.removedIn) == 0 {

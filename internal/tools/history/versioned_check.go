@@ -181,13 +181,13 @@ func (k *versionedKey) checkCurrentReads() {
 			continue
 		}
 		bound, peer := floors[operation.Cluster], floors[operation.Cluster.GetPeer()]
-		isUpToDate := operation.IsFinal || operation.IsPrimary && (operation.IsDrained || operation.Pull == PullMerged)
+		isUpToDate := operation.IsFinal || (operation.IsPrimary && (operation.IsDrained || operation.Pull == PullMerged))
 		if peer.rank > bound.rank && (isUpToDate || operation.Kind.IsUpload() || operation.Kind.IsDelete()) {
 			bound = peer
 		} else if peer.rank > rank && operation.IsPrimary && !operation.Kind.IsWrite() && k.options.OnStaleRead != nil {
 			k.options.OnStaleRead(operation, peer.operation)
 		}
-		if rank < bound.rank || operation.IsFinal && rank != len(k.versions)-1 {
+		if rank < bound.rank || (operation.IsFinal && rank != len(k.versions)-1) {
 			k.addViolation(RuleFreshness, "%v has version %d of %d, after %v", operation, rank+1, len(k.versions), bound.operation)
 			return
 		}
@@ -208,7 +208,7 @@ func (k *versionedKey) findShownRank(operation *Operation) (rank int, isKnown bo
 	version := k.versions[rank]
 	isMarker := operation.Outcome == NotFound || operation.Kind.IsDelete()
 	hasOtherBody := operation.Observed.Has(1<<ContentIndex) && k.options.FinalVersions.HashETag(operation.Values[ContentIndex]) != version.ETag
-	if isMarker != (version.ETag == 0) || hasOtherBody || version.write != nil && version.write.Start > operation.End {
+	if isMarker != (version.ETag == 0) || hasOtherBody || (version.write != nil && version.write.Start > operation.End) {
 		k.addViolation(RuleProvenance, "%v does not show the version of %v", operation, version.write)
 		return rank, false
 	}
@@ -235,7 +235,7 @@ func (k *versionedKey) checkFinalMetadata() {
 		isConcurrentCopy := func(write *Operation) bool {
 			return write.Kind.IsSelfCopy() && write.Start <= source.End && write.GetLatestVersion() > source.GetLatestVersion()
 		}
-		if source == nil || index == ACLIndex && source.Kind.IsSelfCopy() || slices.ContainsFunc(writes, isConcurrentCopy) {
+		if source == nil || (index == ACLIndex && source.Kind.IsSelfCopy()) || slices.ContainsFunc(writes, isConcurrentCopy) {
 			continue
 		}
 		for _, read := range k.answered {

@@ -103,10 +103,10 @@ func (k *VersionedKey) RecordExpiringTag(reply *Operation, tag Value) {
 
 // RecordRemoval records the reply to the delete of version id, or to a purge if id is empty.
 func (k *VersionedKey) RecordRemoval(reply *Operation, id string) {
-	k.hasUnknownPurge = k.hasUnknownPurge || id == "" && reply.Outcome == Unknown
-	k.mayLoseNullVersion = k.mayLoseNullVersion || id == NullVersionID && reply.Outcome == Unknown
+	k.hasUnknownPurge = k.hasUnknownPurge || (id == "" && reply.Outcome == Unknown)
+	k.mayLoseNullVersion = k.mayLoseNullVersion || (id == NullVersionID && reply.Outcome == Unknown)
 	for _, version := range k.versions {
-		if isSelected := id == "" || id == version.ID || id == NullVersionID && version.isNull(); !isSelected || reply.Outcome == Refused {
+		if isSelected := id == "" || id == version.ID || (id == NullVersionID && version.isNull()); !isSelected || reply.Outcome == Refused {
 			continue
 		}
 		if version.mayBeRemoved = true; reply.Outcome == Succeeded {
@@ -124,7 +124,7 @@ func (k *VersionedKey) CheckListing(reply *Operation, listed []ObjectVersion) er
 		if isBeneathExpiry && index >= k.expirableCount {
 			return fmt.Errorf("an expiry hides version %s, which no rule selects", version.ID)
 		}
-		isBeneathExpiry = isBeneathExpiry || index < 0 && !version.isNull() && !k.hasUnknownAddition
+		isBeneathExpiry = isBeneathExpiry || (index < 0 && !version.isNull() && !k.hasUnknownAddition)
 		if index >= previous || version.IsLatest != (position == 0) {
 			return fmt.Errorf("the listing %v is out of order at version %s", listed, version.ID)
 		}
@@ -160,7 +160,7 @@ func (k *VersionedKey) checkPresence(reply *Operation, shown []ObjectVersion, co
 		}
 	}
 	mustReflect := func(clusters []topology.Site) bool {
-		return reply.isCurrent() && len(clusters) > 0 || slices.Contains(clusters, reply.Cluster)
+		return (reply.isCurrent() && len(clusters) > 0) || slices.Contains(clusters, reply.Cluster)
 	}
 	for _, version := range covered {
 		switch isShown := slices.ContainsFunc(shown, func(other ObjectVersion) bool { return other.ID == version.ID }); {
@@ -182,12 +182,12 @@ func (k *VersionedKey) checkPresence(reply *Operation, shown []ObjectVersion, co
 
 // isCurrent reports whether the reply to a read must reflect every acknowledged write.
 func (o *Operation) isCurrent() bool {
-	return o.IsFinal || o.IsPrimary && (o.IsDrained || o.Pull == PullMerged)
+	return o.IsFinal || (o.IsPrimary && (o.IsDrained || o.Pull == PullMerged))
 }
 
 // mayLack reports whether a request or a lifecycle rule may have removed version.
 func (k *VersionedKey) mayLack(version *acknowledgedVersion) bool {
-	return version.mayBeRemoved || k.hasUnknownPurge || k.mayLoseNullVersion && version.isNull()
+	return version.mayBeRemoved || k.hasUnknownPurge || (k.mayLoseNullVersion && version.isNull())
 }
 
 // hasExpiredOnlyIn reports whether version is a null version that a rule selects and no request has removed, and only cluster has lacked it.

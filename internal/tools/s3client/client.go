@@ -54,7 +54,7 @@ type Client struct {
 // New returns a client for an endpoint URL such as http://127.0.0.1:9000.
 func New(endpoint string, options Options) (*Client, error) {
 	parsed, err := url.Parse(endpoint)
-	if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
+	if err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
 		return nil, fmt.Errorf("endpoint %q is not an http:// or https:// URL", endpoint)
 	}
 	if options.Timeout <= 0 {

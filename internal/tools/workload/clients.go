@@ -55,7 +55,7 @@ func (d *Driver) runClient(ctx context.Context, options ClientOptions, random *r
 			Cluster: primary,
 			Node:    random.IntN(1 << 16),
 		}
-		if random.IntN(10) == 0 || !request.Kind.IsWrite() && random.IntN(4) == 0 {
+		if random.IntN(10) == 0 || (!request.Kind.IsWrite() && random.IntN(4) == 0) {
 			request.Cluster = primary.GetPeer()
 		}
 		if operation := d.Execute(request); operation.IsAcknowledgedWrite() {

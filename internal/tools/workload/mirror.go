@@ -86,7 +86,7 @@ func (m *Mirror) Run(ctx context.Context, seed uint64) {
 	for cluster := topology.ClusterA; ctx.Err() == nil; time.Sleep(time.Duration(random.Int64N(int64(maxMirrorDelay)))) {
 		clients := m.driver.clients[cluster]
 		_, err := m.readPage(clients[random.IntN(len(clients))], 8<<random.IntN(8), random.IntN(2))
-		if err != nil || m.InventoryCount > 0 && random.IntN(requestsPerClusterChange) == 0 {
+		if err != nil || (m.InventoryCount > 0 && random.IntN(requestsPerClusterChange) == 0) {
 			cluster = cluster.GetPeer()
 		}
 	}

@@ -101,7 +101,7 @@ func (c *uploadClient) completeUpload(upload *history.Upload, number int) histor
 func (c *uploadClient) listParts(upload *history.Upload, isFinal bool) history.Operation {
 	c.beginRequest(http.MethodGet, upload.Key, "uploadId="+upload.ID)
 	reply := c.sendPrepared()
-	if reply.Outcome.IsAnswer() && (isFinal || reply.IsPrimary && reply.IsDrained) {
+	if reply.Outcome.IsAnswer() && (isFinal || (reply.IsPrimary && reply.IsDrained)) {
 		var listing struct {
 			Parts []history.Part `xml:"Part"`
 		}

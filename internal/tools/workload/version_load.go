@@ -180,7 +180,7 @@ func (c *versionClient) sendWithClient(client *s3client.Client, key int, mayRefu
 	reply := &history.Operation{Kind: history.Put}
 	c.decodeResult(reply, client.Do(&c.request, &c.response))
 	if c.report.OperationCount++; reply.Outcome == history.Unexpected {
-		if code := c.response.GetErrorCode(); code == "NoSuchVersion" || code == "MethodNotAllowed" || code == "AccessDenied" && client != c.client {
+		if code := c.response.GetErrorCode(); code == "NoSuchVersion" || code == "MethodNotAllowed" || (code == "AccessDenied" && client != c.client) {
 			reply.Outcome = history.NotFound
 		} else if mayRefuse != nil && mayRefuse(reply) {
 			reply.Outcome = history.Refused

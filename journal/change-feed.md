@@ -66,3 +66,8 @@ With 3 nodes per cluster and no link delay, the median write of 1 KB took 6.4 ms
 
 - *Seen* was first taken from the end of the previous page. That was too old.
 - The simulation's mirror differed from the primary in 4 of about 190 seeds. The feed was right: a lifecycle rule had expired objects between the mirror's last read and the listing. The check now reads on until both agree, on one cluster.
+
+## A faster consumer
+
+A page took the server about 4 µs for each event, mostly to encode it, and the consumer as long again. The server now encodes a page concurrently, and puts the cursor first. The benchmark's consumer uses that to fetch the next page while it decodes.
+With the first command above at 648f2b38, on a contended host, the p99 of a write's event was 569, 553 and 987 ms, and that of a drained one 1.4 to 1.5 s. The earlier build did not run beside it. One consumer still lags behind a drain.

@@ -72,3 +72,15 @@ Both variants also [limit urgent commands](first-seconds.md).
 
 One more run each of the first and last rows reached a timeout of 150 s, with delays of 1,252 and 660 s. One good run shows no gain, and the drain's tail is longer, so it was not kept. It is commit d800c061.
 The peak of the first two seconds remains: the old primary takes about 23 cores in its first half second. From the fifth second on, p99 was mostly 100 to 400 ms instead of 200 to 1,000.
+
+## Without any rule
+
+Commit 648f2b38 ran alternately with e19a6ed, with the final check. The host's delay is the time for which the machine's cores waited for the host's.
+
+| Build | Drain (s) | Write p99 (ms) | Deletes (s) | The host's delay (s) |
+|---|---|---|---|---|
+| e19a6ed | timed out, 21.0, 20.9 | none, 1,114, 606 | none, 21.0, 20.9 | 2,080, 8, 17 |
+| 648f2b38 | 21.7, 19.9, 18.9 | 4,178, 3,441, 1,122 | 6.8, 6.1, 5.6 | 205, 73, 5 |
+
+In an earlier series ee325783, which had the rules, took 15.4, 16.1 and 16.3 s with a p99 of 424, 590 and 309 ms. So one machine has become worse in both figures.
+The removal of the rules is one cause. Encryption, eight entries in flight and fair admission also lie between the two commits, and were not timed apart.

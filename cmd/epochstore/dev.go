@@ -202,7 +202,7 @@ func newDevNodeCommand(directory *string) *cobra.Command {
 			return runNode(command.Context(), node.Options{
 				Config:     file,
 				ID:         id,
-				FS:         &faultinject.Disk{FS: pagecache.DefaultFS, Faults: faults.GetDiskFaults(id), Directory: file.GetDataDirectory(id)},
+				FS:         &faultinject.Disk{FS: devcluster.NominalFS{FS: pagecache.DefaultFS}, Faults: faults.GetDiskFaults(id), Directory: file.GetDataDirectory(id)},
 				ListenPeer: network.Listen,
 				DialPeer:   network.Dial,
 				Now:        func() time.Time { return faults.GetTime(id.GetSite()) },

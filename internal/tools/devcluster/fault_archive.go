@@ -38,7 +38,7 @@ func (c *Cluster) seedArchive(ctx context.Context, objects archive.Archive) erro
 	group.SetLimit(concurrentSeedCount)
 	for _, id := range ids {
 		group.Go(func() error {
-			return objects.SeedNode(ctx, node.Options{FS: vfs.Default, Config: c.GetConfig(), ID: id, Logger: slog.New(slog.DiscardHandler)})
+			return objects.SeedNode(ctx, node.Options{FS: NominalFS{vfs.Default}, Config: c.GetConfig(), ID: id, Logger: slog.New(slog.DiscardHandler)})
 		})
 	}
 	return group.Wait()

@@ -27,6 +27,7 @@ instead, and an eviction scans the retained rows. A step doubles its share, so f
 
 Each step waits 90 s, because blobs are dropped and packs rewritten before any space is free. Without that wait, one shortage would cost all copies. While a disk refuses
 uploads the wait is 10 s. Uploads that use up the headroom faster than those steps free it are therefore refused for a while; that was not measured under load.
+Before uploads are refused, a shard evicts only if that would [double the room](bug-ci-19.md).
 
 ## Delete markers
 

@@ -65,7 +65,8 @@ func (w *worker) releaseHeld(ctx context.Context, template shard.ReleaseHeld) (c
 	}
 }
 
-// heldEvictor deletes held copies, oldest first, while the disks are nearly full. It never deletes a superseded change.
+// heldEvictor deletes held copies, oldest first, while the disks refuse uploads, or are nearly full and would gain
+// enough from it. It never deletes a superseded change.
 // An undo stores each body a second time, so it can cause the shortage. So that it does not evict its own sources,
 // it pauses the eviction, and the copies that it has made redundant are released instead.
 type heldEvictor struct {
@@ -82,7 +83,7 @@ func (e *heldEvictor) evictIfSpaceIsLow(ctx context.Context) error {
 	delay := evictionDelayWhenLow
 	if e.isFull() {
 		delay = evictionDelayWhenFull
-	} else if !e.options.IsSpaceLow() {
+	} else if !e.options.CanRelieveLowSpace(sumHeldBytes(holds)) {
 		e.share = 0
 		return nil
 	}
@@ -98,6 +99,13 @@ func (e *heldEvictor) evictIfSpaceIsLow(ctx context.Context) error {
 		e.steppedAt = time.Now()
 	}
 	return err
+}
+
+func sumHeldBytes(holds []shard.Hold) (byteCount uint64) {
+	for _, hold := range holds {
+		byteCount += uint64(hold.ByteCount)
+	}
+	return byteCount
 }
 
 func (e *heldEvictor) releaseRedundantCopies(ctx context.Context, holds []shard.Hold) error {

@@ -26,10 +26,11 @@ type Options struct {
 	// GetStableVersion returns a version through which both clusters have shipped a shard.
 	GetStableVersion func(topology.ShardID) (object.Version, error)
 	ArePackDisksFull func() bool
-	IsSpaceLow       func() bool // The pack disks or the node's log disk are full or nearly so.
-	Scheduler        *scheduler.Scheduler
-	Now              func() time.Time // The wall clock.
-	Logger           *slog.Logger
+	// CanRelieveLowSpace reports whether some disks are nearly full, and freeing byteCount bytes of a shard would matter to them.
+	CanRelieveLowSpace func(byteCount uint64) bool
+	Scheduler          *scheduler.Scheduler
+	Now                func() time.Time // The wall clock.
+	Logger             *slog.Logger
 }
 
 // Service is the maintenance of the shards that one node leads.

@@ -50,15 +50,15 @@ func (n *Node) startDataPath() error {
 	}).Close)
 
 	n.maintenance.Store(maintenance.Start(maintenance.Options{
-		ArePackDisksFull: n.packs.IsFull,
-		IsSpaceLow:       n.isSpaceLow,
-		Host:             n.host,
-		Control:          n.control,
-		GetConfiguration: n.control.GetConfiguration,
-		GetStableVersion: service.GetStableVersion,
-		Scheduler:        n.scheduler,
-		Now:              n.options.Now,
-		Logger:           n.options.Logger,
+		ArePackDisksFull:   n.packs.IsFull,
+		CanRelieveLowSpace: n.canRelieveLowSpace,
+		Host:               n.host,
+		Control:            n.control,
+		GetConfiguration:   n.control.GetConfiguration,
+		GetStableVersion:   service.GetStableVersion,
+		Scheduler:          n.scheduler,
+		Now:                n.options.Now,
+		Logger:             n.options.Logger,
 	}))
 	n.stopLater(n.maintenance.Load().Close)
 
@@ -127,6 +127,3 @@ func (n *Node) startHealing(router *shardrpc.Router) {
 		Logger:           n.options.Logger,
 	}).Close)
 }
-
-// isSpaceLow reports whether the cluster's pack disks or this node's log disk will soon refuse uploads, or do already.
-func (n *Node) isSpaceLow() bool { return n.packs.IsNearlyFull() || n.log.GetSpace().IsLow() }

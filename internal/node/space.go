@@ -27,3 +27,15 @@ func (n *Node) getDiskUsage() controlrpc.DiskUsage {
 		FreeBytes:    log.FreeBytes,
 	}
 }
+
+// isSpaceLow reports whether the cluster's pack disks or this node's log disk will soon refuse uploads, or do already.
+func (n *Node) isSpaceLow() bool { return n.packs.IsNearlyFull() || n.log.GetSpace().IsLow() }
+
+// canRelieveLowSpace reports whether freeing shardBytes of one shard would at least double the room for uploads on disks that
+// are nearly full. Keys are hashed, so each shard counts against an equal part of the room on the pack disks.
+func (n *Node) canRelieveLowSpace(shardBytes uint64) bool {
+	log := n.log.GetSpace()
+	relievesLog := log.IsLow() && shardBytes >= log.GetFreeBytes()
+	relievesPacks := n.packs.IsNearlyFull() && shardBytes >= n.packs.GetAvailableBytes()/uint64(n.options.Config.ShardCount)
+	return relievesLog || relievesPacks
+}

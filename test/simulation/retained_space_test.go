@@ -46,6 +46,9 @@ func checkPrimaryHasShipped(status *admin.Status) error {
 // lowSpaceBytes leaves a pack disk room for uploads, but less than its headroom.
 const lowSpaceBytes = reserveBytes + diskBytes/10
 
+// packReserveBytes is the available space at which a pack disk refuses uploads.
+const packReserveBytes = reserveBytes + diskBytes/20
+
 // waitForRemedy returns once the status has a problem of kind at cluster a whose action includes remedy.
 func (f *erasureFixture) waitForRemedy(kind problem.Kind, remedy string) {
 	f.t.Helper()
@@ -114,20 +117,25 @@ func TestHeldCopiesLeaveRoomForLiveObjects(t *testing.T) {
 	})
 }
 
+// holdCopies makes both clusters hold a copy of 1 KiB for each of keys, the last key's first. Cluster a is the primary afterwards.
+func (f *erasureFixture) holdCopies(keys []string) {
+	for _, key := range keys {
+		f.putObject(key, 1<<10)
+	}
+	require.NoError(f.t, f.waitForStatus(chaos.CheckDrained))
+	require.Value(f.operator.Failover(f.t.Context(), topology.ClusterB))
+	require.Value(f.operator.Switchover(f.t.Context(), topology.ClusterA))
+	for _, key := range slices.Backward(keys) {
+		f.sendRequest(topology.ClusterA, s3client.Request{Method: http.MethodDelete, Key: key})
+	}
+	require.NoError(f.t, f.waitForStatus(chaos.CheckDrained))
+}
+
 func TestLowSpaceEvictsHeldCopiesStepByStep(t *testing.T) {
 	runErasureTest(t, func(f *erasureFixture) {
 		keys := strings.Split("abcdefgh", "")
-		for _, key := range keys {
-			f.putObject(key, 1<<10)
-		}
-		require.NoError(f.t, f.waitForStatus(chaos.CheckDrained))
-		require.Value(f.operator.Failover(f.t.Context(), topology.ClusterB))
-		require.Value(f.operator.Switchover(f.t.Context(), topology.ClusterA))
-		for _, key := range slices.Backward(keys) {
-			f.sendRequest(topology.ClusterA, s3client.Request{Method: http.MethodDelete, Key: key})
-		}
-		require.NoError(f.t, f.waitForStatus(chaos.CheckDrained))
-		f.setPackDiskSpace(lowSpaceBytes)
+		f.holdCopies(keys)
+		f.setPackDiskSpace(packReserveBytes + 1<<10) // The disks together have less room than the copies occupy.
 		f.waitForRemedy(problem.HeldCopiesEvicted, "drain undo")
 		f.putObject("live", object.ChunkSize+1)
 		f.setPackDiskSpace(diskBytes / 2)
@@ -136,6 +144,23 @@ func TestLowSpaceEvictsHeldCopiesStepByStep(t *testing.T) {
 			f.t.Errorf("cluster a holds %d copies and cluster b %d, expected 7 and 8", a, b)
 		}
 		f.requireUndo(firstEpochUndo, keys...) // Cluster b supplies the evicted one.
+	})
+}
+
+func TestLowSpaceKeepsHeldCopiesThatCannotRelieveIt(t *testing.T) {
+	runErasureTest(t, func(f *erasureFixture) {
+		keys := strings.Split("abcdefgh", "")
+		f.holdCopies(keys)
+		f.setPackDiskSpace(lowSpaceBytes)
+		for _, m := range f.listMachines(topology.ClusterA) {
+			m.logAvailableBytes.Store(reserveBytes * 3 / 2)
+		}
+		time.Sleep(2 * time.Minute)
+		if count := f.countHeldCopies(topology.ClusterA); count != int64(len(keys)) {
+			f.t.Errorf("cluster a holds %d copies while it accepts uploads, expected %d", count, len(keys))
+		}
+		f.setPackDiskSpace(packReserveBytes)
+		f.waitForRemedy(problem.HeldCopiesEvicted, "drain undo")
 	})
 }
 

@@ -60,6 +60,9 @@ A node reads the file again when `reencrypt` asks it, and does not poll. It acce
 A share of the quota for each shard would be exact only for many small objects, and a shard would have to tell a drained write from a user's. The control
 leader instead sums the shards' counters, and commits only a crossing of the limit. The price is an overshoot of a few seconds of uploads.
 
+Open multipart uploads have no counter. One would change the stored format, and would need a pass over the parts of upgraded data. Each measurement instead scans
+the open uploads of the buckets that have a quota, and waits longer afterwards the more rows it has read ([the bug](bug-operators-05.md)).
+
 ## Cancelling a removal
 
 The merge took the later of member, leaving and retired, which would undo a cancellation. A register for each node now orders removals and cancellations; retirement

@@ -56,33 +56,26 @@ func (c *Client) GetBucketUsage(ctx context.Context, cluster topology.Site) (*Us
 	return report, nil
 }
 
-// SumUsage returns the usage of cluster by bucket ID. It fails rather than return a partial sum.
-func (c *Client) SumUsage(ctx context.Context, cluster topology.Site) (map[object.BucketID]shard.BucketUsage, error) {
-	taken, err := c.takeSnapshot(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return c.sumUsage(ctx, cluster, taken.deployment.ShardCount)
-}
-
-func (c *Client) sumUsage(ctx context.Context, cluster topology.Site, shardCount int) (map[object.BucketID]shard.BucketUsage, error) {
+func (c *Client) sumUsage(ctx context.Context, cluster topology.Site, shardCount int) (usageSums, error) {
 	var mutex sync.Mutex
 	sums := usageSums{}
+	return sums, readEachShard(ctx, cluster, shardCount, func(ctx context.Context, address shardAddress) error {
+		return c.readUsagePages(ctx, address, func(page *shard.UsagePage) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			sums.addUsages(page.Usages)
+		})
+	})
+}
+
+// readEachShard calls read concurrently for the shards of cluster, and stops at the first error.
+func readEachShard(ctx context.Context, cluster topology.Site, shardCount int, read func(context.Context, shardAddress) error) error {
 	reads, readContext := errgroup.WithContext(ctx)
 	reads.SetLimit(maxConcurrentUsageReads)
 	for id := range topology.ShardID(shardCount) {
-		reads.Go(func() error {
-			return c.readUsagePages(readContext, shardAddress{cluster, id}, func(page *shard.UsagePage) {
-				mutex.Lock()
-				defer mutex.Unlock()
-				sums.addPage(page)
-			})
-		})
+		reads.Go(func() error { return read(readContext, shardAddress{cluster, id}) })
 	}
-	if err := reads.Wait(); err != nil {
-		return nil, err
-	}
-	return sums, nil
+	return reads.Wait()
 }
 
 func (c *Client) readUsagePages(ctx context.Context, address shardAddress, visit func(*shard.UsagePage)) error {
@@ -107,8 +100,8 @@ func readUsagePage(_ context.Context, led ledShard, from object.BucketID) (*shar
 
 type usageSums map[object.BucketID]shard.BucketUsage
 
-func (s usageSums) addPage(page *shard.UsagePage) {
-	for id, usage := range page.Usages {
+func (s usageSums) addUsages(usages map[object.BucketID]shard.BucketUsage) {
+	for id, usage := range usages {
 		s[id] = s[id].Add(usage)
 	}
 }
@@ -131,7 +124,7 @@ func (s *Server) SumLedUsage(ctx context.Context) (usages map[string]shard.Bucke
 			return nil, 0, fmt.Errorf("read the usage of shard %d: %w", led.id, err)
 		}
 		if page != nil && page.Next == 0 {
-			sums.addPage(page)
+			sums.addUsages(page.Usages)
 			shardCount++
 		}
 	}

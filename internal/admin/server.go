@@ -101,6 +101,7 @@ func NewServer(options ServerOptions) *Server {
 	})
 	s.handleRecordings()
 	handleShardWithAccess(s, methodReadUsage, transport.AccessAll, readUsagePage)
+	handleShardWithAccess(s, methodReadUploadUsage, transport.AccessNodes, s.readUploadUsagePage)
 	handleShardAction(s, methodRepairKey, "repair_keys", func(ctx context.Context, led ledShard, key object.Key) (struct{}, error) {
 		return struct{}{}, options.Replication.Repair(ctx, led.id, key)
 	})

@@ -38,7 +38,7 @@ type Bucket struct {
 	Encryption BucketEncryption `json:"encryption,omitzero"`
 
 	Quota BucketSize `json:"quota,omitzero"`
-	// QuotaUsage is the measurement that last changed HasReachedQuota.
+	// QuotaUsage is the measurement that last changed HasReachedQuota or HasReachedByteQuota.
 	QuotaUsage BucketSize `json:"quota_usage,omitzero"`
 
 	Tags []object.Pair `json:"tags,omitempty"`

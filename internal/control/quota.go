@@ -8,8 +8,8 @@ import (
 )
 
 // A quota is soft. The control leader measures the usage of each bucket that has one, and commits
-// the result only if that changes HasReachedQuota. The gateways then refuse new uploads. No shard
-// knows of a quota, so none refuses a drained write or a delete.
+// the result only if that changes HasReachedQuota or HasReachedByteQuota. The gateways then refuse new uploads.
+// No shard knows of a quota, so none refuses a drained write or a delete.
 
 // BucketSize is the usage of a bucket, or a limit on it in which zero is unlimited.
 type BucketSize struct {
@@ -19,8 +19,16 @@ type BucketSize struct {
 
 // Reaches reports whether the usage s leaves no room under quota.
 func (s BucketSize) Reaches(quota BucketSize) bool {
-	return (quota.Bytes > 0 && s.Bytes >= quota.Bytes) || (quota.Objects > 0 && s.Objects >= quota.Objects)
+	return s.ReachesBytes(quota) || (quota.Objects > 0 && s.Objects >= quota.Objects)
 }
+
+// ReachesBytes is Reaches for the limit on bytes alone.
+func (s BucketSize) ReachesBytes(quota BucketSize) bool {
+	return quota.Bytes > 0 && s.Bytes >= quota.Bytes
+}
+
+// HasReachedByteQuota reports whether the bucket also refuses parts. An open upload already counts as an object.
+func (b *Bucket) HasReachedByteQuota() bool { return b.QuotaUsage.ReachesBytes(b.Quota) }
 
 // HasReachedQuota reports whether the bucket refuses uploads.
 func (b *Bucket) HasReachedQuota() bool { return b.QuotaUsage.Reaches(b.Quota) }

@@ -17,6 +17,8 @@ const (
 	maxQuotaInterval = time.Minute
 	// quotaIntervalPerBucket slows the measurements of a large catalog, because each reads the counters of every bucket.
 	quotaIntervalPerBucket = time.Millisecond
+	// quotaIntervalPerRow does the same for the rows of open uploads and their parts, which each measurement scans.
+	quotaIntervalPerRow = 20 * time.Microsecond
 )
 
 // startQuotaMeasurement compares the buckets with their quotas while the node leads the control group.
@@ -27,35 +29,38 @@ func (n *Node) startQuotaMeasurement(client *admin.Client) {
 	n.stopLater(cancel)
 	task.Go(func() {
 		for interval := minQuotaInterval; wait.Sleep(ctx, interval) == nil; {
-			if err := n.measureQuotas(ctx, client); err != nil && ctx.Err() == nil {
+			rowCount, err := n.measureQuotas(ctx, client)
+			if err != nil && ctx.Err() == nil {
 				n.options.Logger.Warn("usage not compared with the quotas of buckets", "error", err)
 			}
-			interval = min(max(minQuotaInterval, quotaIntervalPerBucket*time.Duration(n.control.GetConfiguration().CountBuckets())), maxQuotaInterval)
+			interval = quotaIntervalPerBucket*time.Duration(n.control.GetConfiguration().CountBuckets()) + quotaIntervalPerRow*time.Duration(rowCount)
+			interval = min(max(minQuotaInterval, interval), maxQuotaInterval)
 		}
 	})
 }
 
-func (n *Node) measureQuotas(ctx context.Context, client *admin.Client) error {
+// measureQuotas returns the number of rows of open uploads that it has read.
+func (n *Node) measureQuotas(ctx context.Context, client *admin.Client) (rowCount int, err error) {
 	configuration := n.control.GetConfiguration()
 	if group := n.host.GetGroup(configuration.GetControlGroup()); group == nil || !group.GetStatus().IsLeader {
-		return nil
+		return 0, nil
 	}
 	buckets := slices.Collect(configuration.IterateQuotaBuckets())
 	if len(buckets) == 0 {
-		return nil
+		return 0, nil
 	}
-	usages, err := client.SumUsage(ctx, configuration.GetPrimary())
+	usages, rowCount, err := client.SumQuotaUsage(ctx, configuration.GetPrimary())
 	if err != nil {
-		return err
+		return 0, err
 	}
 	for _, bucket := range buckets {
 		usage := control.BucketSize{Bytes: usages[bucket.ID].Bytes, Objects: usages[bucket.ID].Objects}
-		if usage.Reaches(bucket.Quota) == bucket.HasReachedQuota() {
+		if usage.Reaches(bucket.Quota) == bucket.HasReachedQuota() && usage.ReachesBytes(bucket.Quota) == bucket.HasReachedByteQuota() {
 			continue
 		}
 		if _, err := n.control.Submit(ctx, control.RecordQuotaUsage{Bucket: bucket.GetReference(), Usage: usage}); err != nil && !errors.Is(err, control.ErrNoSuchBucket) {
-			return err
+			return rowCount, err
 		}
 	}
-	return nil
+	return rowCount, nil
 }

@@ -3,9 +3,12 @@ package s3
 import "github.com/epochstore/epochstore/internal/s3/s3error"
 
 // checkQuota refuses an authorized request that would add content to a bucket that has reached its quota.
-// The parts of a completion are already stored, and a self-copy without a new version only edits, and may revoke a grant.
+// An open upload already counts with its parts, and a self-copy without a new version only edits, and may revoke a grant.
 func (r *request) checkQuota() error {
 	if !r.bucket.HasReachedQuota() || r.operation.name == "CompleteMultipartUpload" {
+		return nil
+	}
+	if (r.operation.name == "UploadPart" || r.operation.name == "UploadPartCopy") && !r.bucket.HasReachedByteQuota() {
 		return nil
 	}
 	if r.operation.name == "CopyObject" && !r.bucket.IsVersioned() {
@@ -13,5 +16,5 @@ func (r *request) checkQuota() error {
 			return err
 		}
 	}
-	return s3error.New(s3error.QuotaExceeded, "The bucket has reached its quota. Delete objects, or ask an operator to raise it.")
+	return s3error.New(s3error.QuotaExceeded, "The bucket has reached its quota. Delete objects, abort multipart uploads, or ask an operator to raise it.")
 }

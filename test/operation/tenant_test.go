@@ -3,6 +3,7 @@
 package operation
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -14,6 +15,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
 	"github.com/epochstore/epochstore/internal/operator"
+	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/testutil/testcluster"
 	"github.com/epochstore/epochstore/internal/tools/devcluster"
 )
@@ -103,4 +105,38 @@ func TestQuotaRefusesUploadsButNoDrainedWriteAndNoDelete(t *testing.T) {
 	}
 	waitForQuota(false)
 	cluster.WaitUntil("an upload succeeds", func() bool { return uploadText(t, onB, "photos", "third") == nil })
+}
+
+func TestQuotaCountsOpenUploadsAndTheirParts(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, devcluster.Options{})
+	ctx, client := t.Context(), minio.Core{Client: cluster.NewClient(cluster.GetEndpoints(a)[0])}
+	cluster.RequireNoError(client.MakeBucket(ctx, "videos", minio.MakeBucketOptions{}))
+	cluster.RunCommand("bucket", "set", "videos", "--quota-objects", "2", "--quota-bytes", "1000")
+	uploadIDs := map[string]string{}
+	for _, key := range []string{"completed", "aborted"} {
+		uploadIDs[key] = require.Value(client.NewMultipartUpload(ctx, "videos", key, minio.PutObjectOptions{}))
+	}
+	uploadPart := func(key string, size int) (minio.ObjectPart, error) {
+		return client.PutObjectPart(ctx, "videos", key, uploadIDs[key], 1, bytes.NewReader(make([]byte, size)), int64(size), minio.PutObjectPartOptions{})
+	}
+	cluster.WaitUntil("two open uploads have reached the limit on objects", func() bool {
+		id, err := client.NewMultipartUpload(ctx, "videos", "third", minio.PutObjectOptions{})
+		if err == nil {
+			cluster.RequireNoError(client.AbortMultipartUpload(ctx, "videos", "third", id))
+		}
+		return minio.ToErrorResponse(err).Code == "QuotaExceeded"
+	})
+
+	part, err := uploadPart("completed", 600)
+	expectErrorCode(t, "a part at the limit on objects", err, "")
+	cluster.WaitUntil("the parts have reached the limit on bytes", func() bool {
+		_, err := uploadPart("aborted", 600)
+		return minio.ToErrorResponse(err).Code == "QuotaExceeded"
+	})
+	_, err = client.CompleteMultipartUpload(ctx, "videos", "completed", uploadIDs["completed"], []minio.CompletePart{{PartNumber: 1, ETag: part.ETag}}, minio.PutObjectOptions{})
+	expectErrorCode(t, "a completion at both limits", err, "")
+
+	cluster.RequireNoError(client.AbortMultipartUpload(ctx, "videos", "aborted", uploadIDs["aborted"]))
+	cluster.WaitUntil("the abort has freed the quota", func() bool { return uploadText(t, client.Client, "videos", "text") == nil })
 }

@@ -32,8 +32,13 @@ type fixture struct {
 
 func startFixture(t *testing.T) *fixture {
 	t.Helper()
+	return startFixtureWithNodes(t, 3)
+}
+
+func startFixtureWithNodes(t *testing.T, nodesPerCluster int) *fixture {
+	t.Helper()
 	t.Parallel()
-	f := &fixture{Cluster: testcluster.Start(t, devcluster.Options{ManualFailover: true}), t: t}
+	f := &fixture{Cluster: testcluster.Start(t, devcluster.Options{NodeCount: nodesPerCluster, ManualFailover: true}), t: t}
 	f.RequireNoError(f.NewClient(f.GetEndpoints(clusterA)[0]).MakeBucket(t.Context(), bucket, minio.MakeBucketOptions{}))
 	return f
 }

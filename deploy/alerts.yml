@@ -395,6 +395,14 @@ groups:
           summary: 'Notifications are not being delivered'
           action: 'Repair the target, or give it another address with "epochstore notification-target add". Its events are kept for up to seven days.'
 
+      - alert: EpochstoreImportStalled
+        expr: max by (affected_site, affected_node) (epochstore_problem{kind="ImportStalled"})
+        for: 300s
+        labels: {severity: warning}
+        annotations:
+          summary: 'An import makes no progress'
+          action: 'Remove the cause that "epochstore import status" names, and the import resumes by itself. Repeat "epochstore import start" to replace the source''s key.'
+
       - alert: EpochstoreBucketRevived
         expr: max by (affected_site, affected_node) (epochstore_problem{kind="BucketRevived"})
         for: 0s

@@ -39,6 +39,7 @@ func diagnoseStatus(status *Status) Diagnosis {
 		d.checkReplication()
 	}
 	d.checkNotifications()
+	d.checkImports()
 	d.checkReleases()
 	if text := d.describeExpiries(status.OperatorExpiries); text != "" {
 		d.addProblem(problem.OperatorCertificateExpiring, 0, "%s.", text)

@@ -10,6 +10,7 @@ import (
 	"github.com/epochstore/epochstore/internal/admin/problem"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
+	"github.com/epochstore/epochstore/internal/importer"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/pack/disk"
@@ -145,6 +146,17 @@ func TestDiagnosis(t *testing.T) {
 			s.reports["a1"].Usage.LostBodies, s.reports["a1"].Usage.IsDiskFull = 2, true
 			s.a.Health.NodesWithoutSpace = s.a.Placement[0]
 		}, kinds{problem.LostBodies, problem.DiskFull, problem.NoSpaceForReplicas}, "2 lost: a1"},
+		"imports that advance, copy a large object or have ended": {func(s reportSet) {
+			s.Imports = []importer.Status{
+				{AdvancedAt: time.Now(), LastError: "throttled"}, {AdvancedAt: time.Now().Add(-30 * time.Minute)}, {Phase: importer.PhaseComplete},
+			}
+		}, nil, ""},
+		"an import that fails": {func(s reportSet) {
+			s.Imports = []importer.Status{{Bucket: "photos", AdvancedAt: time.Now().Add(-time.Minute), LastError: "access denied"}}
+		}, kinds{problem.ImportStalled}, ": access denied"},
+		"an import that hangs": {func(s reportSet) {
+			s.Imports = []importer.Status{{Bucket: "photos", AdvancedAt: time.Now().Add(-2 * time.Hour)}}
+		}, kinds{problem.ImportStalled}, "bucket photos has been at 0 keys for 2h"},
 		"an old certificate and another release": {func(s reportSet) {
 			s.reports["witness0"].Usage.CertificateExpiries = map[string]time.Time{"node": time.Now().AddDate(0, 0, 20)}
 			s.reports["a0"].Usage.CertificateExpiries = map[string]time.Time{"node": time.Now().AddDate(0, 0, 22)}

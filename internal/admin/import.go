@@ -3,14 +3,41 @@ package admin
 import (
 	"context"
 	"errors"
+	"fmt"
+	"strings"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/admin/problem"
 	"github.com/epochstore/epochstore/internal/importer"
 	"github.com/epochstore/epochstore/internal/network/transport"
 )
 
 // importCallTimeout covers the retries of the source, and the import of a page of missing keys.
 const importCallTimeout = 10 * time.Minute
+
+const (
+	// failingImportTimeout is the time without progress after which an import that reports an error is a problem.
+	failingImportTimeout = 10 * time.Second
+	// idleImportTimeout is that for an import without an error, which may be copying one large object.
+	idleImportTimeout = time.Hour
+)
+
+func (d *diagnoser) checkImports() {
+	if d.status.IsViewOutdated {
+		return
+	}
+	var sentences []string
+	for _, status := range d.status.Imports {
+		idleTime, hasError := d.status.TakenAt.Sub(status.AdvancedAt), status.LastError != ""
+		if status.Phase != importer.PhaseComplete && (idleTime >= idleImportTimeout || (hasError && idleTime >= failingImportTimeout)) {
+			sentences = append(sentences, fmt.Sprintf("The import into bucket %s has been at %d keys for %s%s.",
+				status.Bucket, status.KeyCount, FormatSeconds(idleTime.Seconds()), formatIf(hasError, ": %s", status.LastError)))
+		}
+	}
+	if len(sentences) > 0 {
+		d.addProblem(problem.ImportStalled, 0, "%s", strings.Join(sentences, " "))
+	}
+}
 
 // callImporter calls a node of the primary once.
 func callImporter[Output any](ctx context.Context, c *Client, taken *snapshot, method transport.Method, input any) (output Output, err error) {

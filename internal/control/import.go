@@ -123,6 +123,8 @@ type Import struct {
 	Revision uint64                           `json:"revision"`
 	Source   ImportSource                     `json:"source"`
 	Passes   [ImportComparison + 1]ImportPass `json:"passes"`
+	// AdvancedAt is when the copy or the comparison last started or moved its cursor.
+	AdvancedAt time.Time `json:"advanced_at"`
 }
 
 // ListImportingBuckets returns the keys of Imports in ascending order.
@@ -184,7 +186,7 @@ type OpenImport struct {
 // GetClusterVersion implements release.VersionedCommand.
 func (OpenImport) GetClusterVersion() release.ClusterVersion { return release.VersionSettledKeys }
 
-func (o OpenImport) apply(c *Configuration, _ time.Time) error {
+func (o OpenImport) apply(c *Configuration, now time.Time) error {
 	bucket, err := c.FindBucket(o.Bucket)
 	if err != nil {
 		return err
@@ -196,7 +198,7 @@ func (o OpenImport) apply(c *Configuration, _ time.Time) error {
 		c.Imports = map[object.BucketID]*Import{}
 	}
 	if c.Imports[bucket.ID] == nil {
-		c.Imports[bucket.ID] = &Import{Bucket: o.Bucket}
+		c.Imports[bucket.ID] = &Import{Bucket: o.Bucket, AdvancedAt: now}
 	}
 	c.recordChange(makeImportRegister(bucket.ID))
 	c.recordImportChange(bucket.ID)
@@ -246,10 +248,13 @@ func (RecordImportProgress) GetClusterVersion() release.ClusterVersion {
 	return release.VersionSettledKeys
 }
 
-func (r RecordImportProgress) apply(c *Configuration, _ time.Time) error {
+func (r RecordImportProgress) apply(c *Configuration, now time.Time) error {
 	open := c.Imports[r.Bucket]
 	if open == nil || open.Revision != r.Revision || open.Passes[r.Kind].Sequence != r.Pass.Sequence {
 		return newInvalidError("checkpoint %d of the import of bucket %d has been replaced", r.Pass.Sequence, r.Bucket)
+	}
+	if r.Kind != ImportCount && (r.Pass.IsComplete || r.Pass.Cursor != open.Passes[r.Kind].Cursor) {
+		open.AdvancedAt = now
 	}
 	open.Passes[r.Kind] = r.Pass
 	open.Passes[r.Kind].Sequence++
@@ -270,10 +275,11 @@ func (RepeatImportComparison) GetClusterVersion() release.ClusterVersion {
 	return release.VersionSettledKeys
 }
 
-func (r RepeatImportComparison) apply(c *Configuration, _ time.Time) error {
+func (r RepeatImportComparison) apply(c *Configuration, now time.Time) error {
 	open, err := c.FindImport(r.BucketName)
 	if err == nil {
 		open.Passes[ImportComparison] = ImportPass{Sequence: open.Passes[ImportComparison].Sequence + 1}
+		open.AdvancedAt = now
 	}
 	return err
 }

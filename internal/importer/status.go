@@ -1,6 +1,10 @@
 package importer
 
-import "github.com/epochstore/epochstore/internal/control"
+import (
+	"time"
+
+	"github.com/epochstore/epochstore/internal/control"
+)
 
 // Phase is the step at which an open import is.
 type Phase string
@@ -27,6 +31,8 @@ type Status struct {
 	// SecondsLeft is that of the current phase. It is nil while it is unknown.
 	SecondsLeft *float64 `json:"seconds_left,omitempty"`
 	LastError   string   `json:"last_error,omitempty"`
+	// AdvancedAt is as in control.Import.
+	AdvancedAt time.Time `json:"advanced_at"`
 }
 
 // ListStatuses describes the open imports of configuration.
@@ -48,6 +54,7 @@ func describeImport(open *control.Import) Status {
 	status := Status{
 		Bucket: open.Bucket.Name, Source: open.Source.Endpoint + "/" + open.Source.Bucket, Phase: phase, ImportCounts: pass.ImportCounts,
 		TotalKeyCount: max(total.KeyCount, pass.KeyCount), TotalByteCount: max(total.ByteCount, pass.ByteCount), IsCounted: total.IsComplete, LastError: pass.LastError,
+		AdvancedAt: open.AdvancedAt,
 	}
 	if pass.KeyCount == 0 || pass.Elapsed <= 0 {
 		return status

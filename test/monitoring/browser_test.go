@@ -7,6 +7,8 @@ import (
 	"math"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -20,6 +22,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/admin"
 	"github.com/epochstore/epochstore/internal/admin/problem"
+	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -249,14 +252,30 @@ func TestDeadNotificationTargetRaisesAnAlert(t *testing.T) {
 	f.expectDiagnosis(tabs)
 }
 
-func TestConsoleShowsAnImport(t *testing.T) {
+func TestConsoleShowsAnImportAndItsStall(t *testing.T) {
 	f := startFixture(t)
 	tab, endpoint, root := f.openConsole(nodeA0), f.GetEndpoints(clusterA)[0], f.GetConfig().Root
 	f.uploadObjects(clusterA, 3, "source")
 	f.RequireNoError(f.NewClient(endpoint).MakeBucket(t.Context(), "copy", minio.MakeBucketOptions{}))
 	keyPath := filepath.Join(t.TempDir(), "source.key")
 	f.RequireNoError(os.WriteFile(keyPath, []byte(root.AccessKey+" "+root.SecretKey), 0o600))
-	f.RunCommand("import", "start", "copy", "--source-bucket", bucket, "--endpoint", endpoint, "--key-file", keyPath, "--ca-file", f.GetAuthorityPath())
-	tab.waitForText("Import: "+endpoint+"/"+bucket+" → copy", "complete", "3 of 3")
+	var isServingObjects atomic.Bool
+	proxy := httputil.NewSingleHostReverseProxy(require.Value(url.Parse(endpoint)))
+	source := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if strings.Contains(request.URL.Path, "/key") && !isServingObjects.Load() {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		} else {
+			proxy.ServeHTTP(writer, request)
+		}
+	}))
+	defer source.Close()
+	f.RunCommand("import", "start", "copy", "--source-bucket", bucket, "--endpoint", source.URL, "--key-file", keyPath, "--ca-file", f.GetAuthorityPath())
+	f.expectDiagnosis([]*consoleTab{tab}, problem.ImportStalled)
+	tab.waitForText("The import into bucket copy has been at 0 keys", "503")
+	tab.checkLayout("stalled-import")
+
+	isServingObjects.Store(true)
+	f.expectDiagnosis([]*consoleTab{tab})
+	tab.waitForText("Import: "+source.URL+"/"+bucket+" → copy", "complete", "3 of 3")
 	tab.checkLayout("import")
 }

@@ -46,6 +46,7 @@ const (
 	OperatorCertificateExpiring Kind = "OperatorCertificateExpiring"
 	ErasureOverdue              Kind = "ErasureOverdue"
 	NotificationsDelayed        Kind = "NotificationsDelayed"
+	ImportStalled               Kind = "ImportStalled"
 	BucketRevived               Kind = "BucketRevived"
 	BothClustersForced          Kind = "BothClustersForced"
 	DamageFound                 Kind = "DamageFound"
@@ -142,6 +143,8 @@ var definitions = []definition{
 		`Run "epochstore compact", which erases it or names the obstacle.`},
 	{NotificationsDelayed, Warning, 5 * time.Minute, "Notifications are not being delivered",
 		`Repair the target, or give it another address with "epochstore notification-target add". Its events are kept for up to seven days.`},
+	{ImportStalled, Warning, 5 * time.Minute, "An import makes no progress",
+		`Remove the cause that "epochstore import status" names, and the import resumes by itself. Repeat "epochstore import start" to replace the source's key.`},
 	{BucketRevived, Warning, 0, "Deleted buckets were kept after a forced failover",
 		"Have each owner delete the bucket, or accept it by setting or deleting its public access block."},
 	{BothClustersForced, Warning, 0, "Both clusters were forced before they met",

@@ -8,5 +8,4 @@
 After a trial import, the objects were deleted and the import was started again at once. The bucket listed as empty, so the import opened and kept the tombstones.
 All 17 keys were `skipped`, and `import close` succeeded on an empty bucket. A few seconds later, after the collection, the same commands would have imported every key.
 
-`import start` now asks every shard for any record of the bucket, and refuses while one has a tombstone or a purge. It asks the standby too, for at most 3 s.
-A standby that is unreachable then may still have such a tombstone, which skips its key only if that cluster is promoted before the key is imported.
+`import start` now asks every shard for any record of the bucket, and refuses while one has a tombstone or a purge. It asks the standby too, which [must answer](bug-open10-01.md).

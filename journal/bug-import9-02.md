@@ -10,4 +10,4 @@ The error of the import was returned before the rule that hides missing keys fro
 
 Such a user now gets 403, unless the access needs no record. The cost is that an object which only its own ACL makes readable gets 403 until it has arrived, as an undrained one does.
 The alternative, 503 for every denial while an import is open, would last for days. The time of a response can still differ.
-A `DELETE ?versionId=null` still gets 503 for a key whose import fails, and 204 for one that the source lacks. That needs the permission to delete the key.
+A delete with a version ID had [the same leak](bug-open10-02.md).

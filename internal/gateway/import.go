@@ -56,9 +56,16 @@ func (g *Gateway) awaitImport(ctx context.Context, bucket Bucket, name string) e
 	return fmt.Errorf("%w: %w: the primary has changed", ErrNotImported, ErrUnavailable)
 }
 
+// ImportsBeforeDeleting reports whether an unconditional delete of version id calls awaitImport, so that its status depends on whether the key exists.
+func (g *Gateway) ImportsBeforeDeleting(bucket Bucket, id object.VersionID) bool {
+	return id != object.CurrentVersionID && !bucket.isOnlyVersion(id) && g.isImporting(bucket)
+}
+
 // awaitImportForWrite is awaitImport for a write whose effect depends on the versions of its key. Any other upload or delete does not wait.
 func (g *Gateway) awaitImportForWrite(ctx context.Context, bucket Bucket, write *pendingWrite) error {
-	dependsOnKey := write.Condition != nil || write.Operation == shard.OperationEdit || write.hasVersionID
+	// The source of an unversioned bucket has only null versions, so the removal of one is a plain delete.
+	keepsOtherVersions := write.hasVersionID && (bucket.IsVersioned() || write.Key.IsVersion())
+	dependsOnKey := write.Condition != nil || write.Operation == shard.OperationEdit || keepsOtherVersions
 	if !dependsOnKey || !g.isImporting(bucket) {
 		return nil
 	}

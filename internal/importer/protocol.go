@@ -20,7 +20,7 @@ const (
 	MethodReport                         // ReportRequest -> ReportPage
 )
 
-const standbyReadTimeout = 3 * time.Second
+const standbyReadTimeout = 5 * time.Second
 
 // batchRequest is the input of methodReconcileKeys, whose output is a control.ImportCounts.
 type batchRequest struct {
@@ -91,17 +91,24 @@ func (s *Service) checkUnused(ctx context.Context, configuration *control.Config
 	} else if len(page.Objects) > 0 {
 		return fmt.Errorf("bucket %q is not empty; an import must be opened before users write to the bucket", bucket.Name)
 	}
+	// Each cluster collects by itself, so the standby can still have a tombstone that the primary has collected.
 	primary := configuration.GetPrimary()
-	hasTombstones, err := s.options.Gateway.HasRecords(ctx, primary, bucket)
-	if err == nil && !hasTombstones { // The standby collects by itself. Its outage does not prevent an import.
-		ctx, cancel := context.WithTimeout(ctx, standbyReadTimeout)
-		defer cancel()
-		hasTombstones, _ = s.options.Gateway.HasRecords(ctx, primary.GetPeer(), bucket)
+	if err := s.checkNoRecords(ctx, primary, bucket); err != nil {
+		return err
 	}
-	if hasTombstones {
-		return fmt.Errorf("bucket %q has tombstones of earlier deletes, whose keys an import would skip; use a new bucket", bucket.Name)
+	ctx, cancel := context.WithTimeout(ctx, standbyReadTimeout)
+	defer cancel()
+	return s.checkNoRecords(ctx, primary.GetPeer(), bucket)
+}
+
+func (s *Service) checkNoRecords(ctx context.Context, cluster topology.Site, bucket gateway.Bucket) error {
+	switch hasRecords, err := s.options.Gateway.HasRecords(ctx, cluster, bucket); {
+	case hasRecords:
+		return fmt.Errorf("bucket %q has tombstones on cluster %v, whose keys an import would skip; use a new bucket", bucket.Name, cluster)
+	case err != nil:
+		return fmt.Errorf("every shard of cluster %v must answer, to show that bucket %q has no tombstones: %w", cluster, bucket.Name, err)
 	}
-	return err
+	return nil
 }
 
 func (s *Service) checkSource(ctx context.Context, bucket gateway.Bucket, description control.ImportSource) error {

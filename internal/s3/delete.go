@@ -25,6 +25,9 @@ func deleteObject(r *request) error {
 	if condition.IfAbsent {
 		return newNotImplementedError("DELETE with If-None-Match")
 	}
+	if err := r.authorizeDeleteDuringImport(r.key, r.versionID); err != nil {
+		return err
+	}
 	deletion := gateway.Deletion{Name: r.key, VersionID: r.versionID, Owner: r.identity.User, Condition: condition, BypassesGovernance: r.authorizeBypass(r.key, r.versionID)}
 	if _, err := r.reportWrite(r.server.gateway.DeleteVersion(r.server.ctx, r.bucket, deletion)); err != nil {
 		return err
@@ -100,6 +103,9 @@ func (r *request) runPermittedDeletions(deletions []gateway.Deletion) []gateway.
 		results[index].Err = r.authorizeAccess(access{action: policy.DeleteObject, key: deletion.Name, versionID: deletion.VersionID})
 		if results[index].Err == nil {
 			results[index].Err = r.authorizeIfMatch(deletion.Name, deletion.VersionID, deletion.Condition.IfMatch)
+		}
+		if results[index].Err == nil {
+			results[index].Err = r.authorizeDeleteDuringImport(deletion.Name, deletion.VersionID)
 		}
 		if results[index].Err == nil {
 			deletion.BypassesGovernance = r.authorizeBypass(deletion.Name, deletion.VersionID)

@@ -24,6 +24,9 @@ const (
 	refusalDelay       = time.Second
 	requestReserve     = 512
 	queueTimeout       = 3 * time.Second
+	// saturatedQueueTimeout replaces queueTimeout for the cluster's only user after a refusal, for fairshare.RefusalPeriod or until the overload ends.
+	// Its queue then absorbs no burst and orders no users, so it would only add to the maxQueueDelay at the shards.
+	saturatedQueueTimeout = 80 * time.Millisecond
 	// requestSlotsPerThread is how many requests of a busy node start in one pass over the run queue.
 	requestSlotsPerThread = 16
 )
@@ -45,6 +48,8 @@ type requestQueue struct {
 	completedCost                atomic.Int64
 	throttledCount, delayedCount atomic.Int64
 	isOverloaded, isExceeded     atomic.Bool // Of overload.
+	// The last refusal of a listing and of any other request in this overload, or nil.
+	listingRefusedAt, requestRefusedAt atomic.Pointer[time.Time]
 
 	mutex    sync.Mutex
 	overload overloadDetector
@@ -107,11 +112,14 @@ func (q *requestQueue) beginRequest(ctx context.Context, user object.UserID, cos
 		q.users.queryPeers(user)
 		q.updateLimit(time.Time{})
 	}
-	account := user
+	account, refusedAt := user, &q.requestRefusedAt
 	if isListing {
-		account += listingAccountSuffix
+		account, refusedAt = user+listingAccountSuffix, &q.listingRefusedAt
 	}
-	if request.grant, isAdmitted = q.slots.Acquire(ctx, account, cost, queueTimeout); !isAdmitted {
+	if request.grant, isAdmitted = q.slots.Acquire(ctx, account, cost, q.selectTimeout(refusedAt.Load())); !isAdmitted {
+		if ctx.Err() == nil {
+			refusedAt.Store(new(time.Now()))
+		}
 		return request, false
 	}
 	if request.cost = cost; q.isOverloaded.Load() && !request.grant.IsReserved() {
@@ -120,6 +128,13 @@ func (q *requestQueue) beginRequest(ctx context.Context, user object.UserID, cos
 	q.pendingCount.Add(1)
 	q.pendingCost.Add(cost)
 	return request, true
+}
+
+func (q *requestQueue) selectTimeout(refusedAt *time.Time) time.Duration {
+	if refusedAt != nil && time.Since(*refusedAt) < fairshare.RefusalPeriod && !q.users.isShared() {
+		return saturatedQueueTimeout
+	}
+	return queueTimeout
 }
 
 func (q *requestQueue) endRequest(request admittedRequest) {
@@ -158,6 +173,9 @@ func (q *requestQueue) updateLimit(admittedAt time.Time) {
 	q.isExceeded.Store(q.overload.isExceeded)
 	if q.isOverloaded.Store(q.overload.isOverloaded); q.overload.isOverloaded {
 		limit = q.overload.sustainedLimit
+	} else {
+		q.listingRefusedAt.Store(nil)
+		q.requestRefusedAt.Store(nil)
 	}
 	if q.overload.isOverloaded && isShared {
 		if !admittedAt.IsZero() {

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -39,6 +40,8 @@ type modelResult struct {
 	refusalCount int
 	latencies    []time.Duration // Of the admitted requests, sorted.
 	goodput      int64           // The cost a second that ended before the load did.
+
+	maxRefusalLatency time.Duration
 }
 
 func (r modelResult) getP99() time.Duration { return r.latencies[len(r.latencies)*99/100] }
@@ -82,7 +85,9 @@ func (m *clusterModel) runLoad(load modelLoad, warmUp, duration time.Duration) (
 			mutex.Lock()
 			defer mutex.Unlock()
 			if err != nil {
-				result.refusalCount++
+				if result.refusalCount++; sentAt.Sub(start) > warmUp {
+					result.maxRefusalLatency = max(result.maxRefusalLatency, time.Since(sentAt))
+				}
 			} else if sentAt.Sub(start) > warmUp {
 				result.latencies = append(result.latencies, time.Since(sentAt))
 			}
@@ -310,6 +315,24 @@ func TestQueueOfSlowNodeIsBoundedInTime(t *testing.T) {
 			m.t.Errorf("the p99 is %v, expected at most %v", result.getP99(), queueTimeout+2*maxQueueDelay)
 		}
 	})
+}
+
+// The load outlasts several of fairshare.RefusalPeriod.
+func TestSustainedOverloadOfTheOnlyUserIsRefusedQuickly(t *testing.T) {
+	const serviceRate = 1000
+	for _, rate := range []int64{2 * serviceRate, 5 * serviceRate} {
+		t.Run(fmt.Sprint("rate=", rate), func(t *testing.T) {
+			runModel(t, serviceRate, func(m *clusterModel) {
+				result := m.runLoad(modelLoad{user: "archive", rate: rate, cost: 1}, 9*time.Second, 25*time.Second)
+				if latency := slices.Max(result.latencies); latency > maxQueueDelay*11/10 || result.goodput < serviceRate*99/100 {
+					m.t.Errorf("the maximum latency is %v and the goodput %d, expected about %v and %d", latency, result.goodput, maxQueueDelay, serviceRate)
+				}
+				if result.maxRefusalLatency > maxQueueDelay/10 {
+					m.t.Errorf("a refusal took %v, expected at most %v", result.maxRefusalLatency, maxQueueDelay/10)
+				}
+			})
+		})
+	}
 }
 
 func TestReadWithinAWriteTakesNoSecondTurn(t *testing.T) {

@@ -48,6 +48,7 @@ type Status struct {
 	OutdatedFileCount int    `json:"outdated_file_count"`
 	OutdatedPath      string `json:"outdated_path,omitempty"`
 	KeyError          string `json:"key_error,omitempty"`     // Of the latest check of the master key.
+	StoreError        string `json:"store_error,omitempty"`   // Of the latest attempt to store the data keys under a new master key.
 	RewriteError      string `json:"rewrite_error,omitempty"` // Of the latest rewrite.
 }
 
@@ -159,33 +160,47 @@ func (s *Service) followMasterKey(ctx context.Context) {
 		}
 	}
 	for stopError := error(nil); stopError == nil; stopError = wait.Sleep(ctx, keyCheckInterval) {
-		err := s.rotateIfDue(ctx)
-		if err != nil && ctx.Err() == nil && s.GetStatus().KeyError == "" {
-			s.options.Logger.Error("the master key is unavailable, so the node may be unable to restart", "error", err)
+		keys, wrapped, keyError := s.prepareRotation(ctx)
+		if keyError != nil && ctx.Err() == nil && s.GetStatus().KeyError == "" {
+			s.options.Logger.Error("the master key is unavailable, so the node may be unable to restart", "error", keyError)
 		}
-		s.updateStatus(func(status *Status) { status.KeyError = formatError(err) })
+		var storeError error
+		if wrapped != nil {
+			storeError = s.adoptKeys(keys, *wrapped)
+		}
+		if storeError != nil && s.GetStatus().StoreError == "" {
+			s.options.Logger.Warn("the node cannot switch to the new master key until its data directory is writable", "error", storeError)
+		}
+		s.updateStatus(func(status *Status) {
+			status.KeyError, status.StoreError = formatError(keyError), formatError(storeError)
+		})
 	}
 }
 
-// rotateIfDue adopts a new master key only from a source that still has the present one. So a
-// key file of another site or deployment, installed by mistake, never becomes the only key of the node.
-func (s *Service) rotateIfDue(ctx context.Context) error {
+// prepareRotation returns new data keys and their wrapped form, which is nil unless the master key has changed.
+// It accepts a new master key only from a source that still has the present one. So a key file
+// of another site or deployment, installed by mistake, never becomes the only key of the node.
+func (s *Service) prepareRotation(ctx context.Context) (keys encryptedfs.Keyring, _ *masterkey.Wrapped, _ error) {
 	directory := s.options.Directory
 	stored := directory.GetWrappedKeys()
 	if stored != nil {
 		if _, err := s.options.MasterKey.Unwrap(ctx, *stored); err != nil {
-			return err
+			return keys, nil, err
 		}
 	}
-	keys := directory.GetFS().GetKeys().WithNewKey()
+	keys = directory.GetFS().GetKeys().WithNewKey()
 	wrapped, err := s.options.MasterKey.Wrap(ctx, keys.Encode())
 	if err != nil || (stored != nil && wrapped.MasterKeyID == stored.MasterKeyID) {
-		return err
+		return keys, nil, err
 	}
 	if err := VerifyWrappedKeys(ctx, s.options.MasterKey, keys, wrapped); err != nil {
-		return err
+		return keys, nil, err
 	}
-	if err := directory.StoreKeys(keys, wrapped); err != nil {
+	return keys, &wrapped, nil
+}
+
+func (s *Service) adoptKeys(keys encryptedfs.Keyring, wrapped masterkey.Wrapped) error {
+	if err := s.options.Directory.StoreKeys(keys, wrapped); err != nil {
 		return err
 	}
 	s.updateStatus(func(status *Status) {

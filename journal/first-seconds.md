@@ -97,4 +97,4 @@ In the same run the control leader lost its term to a [start term](start-terms.m
 If no further reply arrives within 0.5 s, they are confirmed without evidence of a leader. That repeats in virtual time. The logs do not name the voter, but one started late and took a second to reach the control group.
 
 Waiting up to 3 s while a peer follows a leader cured that test, and failed `TestControlVoterRestartsWhileTwoAreAbsent` and `TestJointConfigurationSurvivesARestartAndTheLossOfBothMovingVoters`: a restarted voter stayed unconfirmed.
-The peer's report is probably stale by the end of the wait, and the confirmation needs it. Omitting the start term would weaken a rule of safety. So the election remains; it took a second.
+The peer's report is probably stale by the end of the wait, and the confirmation needs it. Omitting the start term would weaken a rule of safety. So the election [remains](bug-open10-05.md); it took a second.

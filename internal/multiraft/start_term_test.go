@@ -1,9 +1,11 @@
 package multiraft
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -121,5 +123,26 @@ func TestCampaignThatAStartTermRejectsIsRepeatedAtOnce(t *testing.T) {
 		if c.findLeader() == 0 {
 			c.t.Error("no voter leads half a tick after the campaign of node0")
 		}
+	})
+}
+
+func TestControlVotersThatRestartTogetherKeepTheRunningLeader(t *testing.T) {
+	runCluster(t, ControlGroup, allNodes, func(c *testCluster) {
+		c.verify(allNodes...)
+		leader := c.getGroup(node0)
+		term := leader.GetStatus().Term
+		c.requireLeaderInTerm(node0, term)
+		c.crash(node3, node4)
+		time.Sleep(time.Minute)
+		c.Partition([]topology.NodeID{node0, node1}, []topology.NodeID{node3, node4}) // With node2, the restarted voters are a bare quorum.
+		c.start(node3, node4)
+		time.Sleep(1500 * time.Millisecond)
+		c.Heal()
+		c.verify(allNodes...)
+		var violation error
+		if status := leader.GetStatus(); !status.IsLeader || status.Term != term {
+			violation = fmt.Errorf("node0 has status %+v, expected it to lead in term %d", status, term)
+		}
+		knownbug.ExpectFailure(c.t, "open10-05", violation)
 	})
 }

@@ -18,7 +18,7 @@ The senders' page cache was dropped in every run. The build had change 1 below a
 
 The small unversioned store was not run on these machines. No history was checked, so the gates were not evaluated: the versioned check listed each of 1.3 million keys alone, had not ended after 3.5 minutes,
 and the other runs were then stopped after their drains. `verify --quick` agreed on both large stores. The large versioned run was short of disk space and evicted held copies. Its nodes took at most 1,070 MB.
-The check now takes the single version of a key with one write from its final reads, and lists one in 64 of those keys.
+A shortcut then made the check [weaker](bug-open10-06.md), until its listings were made faster.
 
 The receivers were the limit, with a slowdown of 3 to 16:
 

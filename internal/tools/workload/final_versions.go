@@ -9,6 +9,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,10 +20,11 @@ import (
 )
 
 const (
-	// listingConcurrency is the number of listings that ListFinalVersions runs at once.
-	listingConcurrency = 64
-	// listedKeyStride bounds the listings of single keys, each of which asks every shard.
-	listedKeyStride = 64
+	// ListFinalVersions runs this many listings at once for each node of each cluster.
+	rangeListingsPerNode, keyListingsPerNode = 8, 128
+	// entriesPerListingCost is the number of further entries that double the CPU time of a listing, which asks every node.
+	entriesPerListingCost = 10
+	entriesPerPage        = 1000
 )
 
 // emptyETag is that of an old object. No upload of a Driver is empty, because its body identifies it.
@@ -50,86 +52,81 @@ type versionPage struct {
 }
 
 // ListFinalVersions lists the versions of every key that was ever written, on both clusters. Call it when ReadFinalState may be called.
-// With hasOldObjects it must follow ReadFinalState, lists each key alone but for those of inferSingleVersions, and omits an empty
-// version beneath the others. Otherwise the names must be results of GetScatteredKeyName.
-func (d *Driver) ListFinalVersions(ctx context.Context, hasOldObjects bool) (*history.FinalVersions, error) {
+// If the bucket began with oldObjectCount objects, it omits an empty version beneath the others.
+func (d *Driver) ListFinalVersions(ctx context.Context, oldObjectCount int) (*history.FinalVersions, error) {
 	keyCount := len(d.findWrittenRegisters())
+	keys := make(map[string]uint32, keyCount)
+	for key := range uint32(keyCount) {
+		keys[d.options.GetKeyName(key)] = key
+	}
+	prefixes, listingsPerNode := planListings(slices.Collect(maps.Keys(keys)), oldObjectCount)
 	final := &history.FinalVersions{HashETag: func(body history.Value) history.VersionHash {
 		if body == history.CorruptValue {
 			return 0
 		}
 		return history.HashVersionText(fmt.Appendf(nil, `"%x"`, md5.Sum(d.bodies.appendBody(nil, body, d.options.GetBodySize(body)))))
 	}}
-	for _, cluster := range topology.Clusters {
-		final.Listed[cluster] = make([][]history.ListedVersion, keyCount)
-	}
-	keys := make(map[string]uint32, keyCount)
-	for key := range uint32(keyCount) {
-		keys[d.options.GetKeyName(key)] = key
-	}
-	var prefixes []string
-	if hasOldObjects {
-		isInferred := d.inferSingleVersions(final, keyCount)
-		maps.DeleteFunc(keys, func(_ string, key uint32) bool { return isInferred[key] })
-		prefixes = slices.Collect(maps.Keys(keys))
-	} else {
-		for digit := range 16 {
-			prefixes = append(prefixes, fmt.Sprintf("%s%x", scatteredKeyPrefix, digit))
-		}
-	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(listingConcurrency)
 	for _, cluster := range topology.Clusters {
-		listed := final.Listed[cluster]
-		for _, prefix := range prefixes {
+		listed := make([][]history.ListedVersion, keyCount)
+		final.Listed[cluster] = listed
+		addVersion := func(name string, version history.ObjectVersion) {
+			isOldObject := oldObjectCount > 0 && version.ETag == emptyETag && !version.IsLatest
+			if key, found := keys[name]; found && !isOldObject {
+				id, etag := history.HashVersionText([]byte(version.ID)), history.HashVersionText([]byte(version.ETag))
+				listed[key] = append(listed[key], history.ListedVersion{ID: id, ETag: etag, IsLatest: version.IsLatest})
+			}
+		}
+		var startedCount atomic.Int64
+		for range listingsPerNode * len(d.clients[cluster]) {
 			group.Go(func() error {
-				return d.listVersions(ctx, cluster, prefix, func(name string, version history.ObjectVersion) {
-					isOldObject := hasOldObjects && version.ETag == emptyETag && !version.IsLatest
-					if key, found := keys[name]; found && !isOldObject {
-						id, etag := history.HashVersionText([]byte(version.ID)), history.HashVersionText([]byte(version.ETag))
-						listed[key] = append(listed[key], history.ListedVersion{ID: id, ETag: etag, IsLatest: version.IsLatest})
+				current := exchange{driver: d}
+				for index := startedCount.Add(1) - 1; index < int64(len(prefixes)); index = startedCount.Add(1) - 1 {
+					if err := current.listVersions(ctx, cluster, int(index), prefixes[index], addVersion); err != nil {
+						return err
 					}
-				})
+				}
+				return nil
 			})
 		}
 	}
 	return final, group.Wait()
 }
 
-// inferSingleVersions takes the listing of a key from its final reads, if its only write is an acknowledged upload. That checks
-// the version, but not that no other lies beneath it. So one in listedKeyStride of those keys is left to a listing.
-func (d *Driver) inferSingleVersions(final *history.FinalVersions, keyCount int) (isInferred []bool) {
-	isInferred, isWritten := make([]bool, keyCount), make([]bool, keyCount)
-	for operation := range d.history.All() {
-		if key := operation.Key; operation.Kind.IsWrite() {
-			isInferred[key], isWritten[key] = !isWritten[key] && operation.Kind.IsUpload() && operation.IsAcknowledgedWrite() && key%listedKeyStride != 0, true
-		}
+// planListings returns prefixes of which exactly one matches each of names, and modifies names. All names, and those of the old
+// objects, are scatteredKeyPrefix and 16 evenly spread hexadecimal digits. Where names are sparse among old objects, each is its own prefix.
+func planListings(names []string, oldObjectCount int) (prefixes []string, listingsPerNode int) {
+	if oldObjectCount > entriesPerListingCost*len(names) {
+		return names, keyListingsPerNode
 	}
-	for read := range d.history.All() {
-		if read.IsFinal && read.Kind == history.Get && read.Outcome == history.Succeeded && isInferred[read.Key] {
-			final.Listed[read.Cluster][read.Key] = []history.ListedVersion{{ID: read.VersionID, ETag: final.HashETag(read.Values[history.ContentIndex]), IsLatest: true}}
-		}
+	length := len(scatteredKeyPrefix) + 1
+	for entryCount := (oldObjectCount + len(names)) / 16; entryCount > 4*entriesPerPage; entryCount /= 16 {
+		length++
 	}
-	return isInferred
+	for index, name := range names {
+		names[index] = name[:length]
+	}
+	slices.Sort(names)
+	return slices.Compact(names), rangeListingsPerNode
 }
 
-// listVersions visits the versions and delete markers under prefix. It repeats a failed request on the next node.
-func (d *Driver) listVersions(ctx context.Context, cluster topology.Site, prefix string, visit func(name string, version history.ObjectVersion)) error {
-	current, page := exchange{driver: d}, versionPage{IsTruncated: true}
-	for node, failureCount := 0, 0; page.IsTruncated && ctx.Err() == nil; node++ {
+// listVersions visits the versions and delete markers under prefix. It starts at firstNode, and sends each further request to the next node.
+func (e *exchange) listVersions(ctx context.Context, cluster topology.Site, firstNode int, prefix string, visit func(name string, version history.ObjectVersion)) error {
+	clients, page := e.driver.clients[cluster], versionPage{IsTruncated: true}
+	for node, failureCount := firstNode, 0; page.IsTruncated && ctx.Err() == nil; node++ {
 		query := "prefix=" + s3client.EscapeQueryValue(prefix)
 		if page.NextKeyMarker != "" {
 			query = "key-marker=" + s3client.EscapeQueryValue(page.NextKeyMarker) + "&" + query + "&version-id-marker=" + page.NextVersionID
 		}
-		current.client = d.clients[cluster][node%len(d.clients[cluster])]
-		current.beginRequest(http.MethodGet, "", query+"&versions=")
-		err := current.sendPreparatoryRequest()
-		if answering := string(current.response.Header.Peek("X-Epochstore-Cluster")); err == nil && answering != cluster.String() {
+		e.client = clients[node%len(clients)]
+		e.beginRequest(http.MethodGet, "", query+"&versions=")
+		err := e.sendPreparatoryRequest()
+		if answering := string(e.response.Header.Peek("X-Epochstore-Cluster")); err == nil && answering != cluster.String() {
 			err = errors.New("the request was forwarded to cluster " + answering)
 		}
 		if err == nil {
 			page = versionPage{}
-			if err := xml.Unmarshal(current.response.Body, &page); err != nil {
+			if err := xml.Unmarshal(e.response.Body, &page); err != nil {
 				return fmt.Errorf("decode the versions under %q of cluster %v: %w", prefix, cluster, err)
 			}
 			for _, element := range page.Elements {

@@ -11,4 +11,7 @@ Cluster a had an unshipped private upload. On the new primary, the owner made th
 
 A single store has the same state between those two requests, so no content becomes public that [P2](../docs/guarantees.md) keeps private. But a [unit](../docs/replication.md) should hold back a grant while the current version lacks its body. It also occurs at 50b69ea9.
 
+**It is no wrong answer.** By P2 the edit applies to that upload. The old primary is the standby then, so P4 lets it lag, and it shows the states of the version order in that order: private, public, replaced.
+In the test, the access ceiling refuses an anonymous read without a version ID throughout.
+
 **Cause.** By a reading of the code, `mayHaveReplacedPresent` lets a key edit merge at once if the present `null` version is its target, whether the edit revokes or grants. Deferring it changes what a log entry does, so it needs a cluster version.

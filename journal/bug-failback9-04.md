@@ -13,3 +13,5 @@ After the upload had drained, the owner made it public, and then removed or repl
 Without the tombstone, the settlement took the copy for the target of the key edit.
 
 **Fix.** From cluster version 4 such a `null` version leaves a tombstone if an epoch is undrained or its key has key edits. The second condition alone misses a copy and an edit that have yet to arrive.
+
+The bug remains at cluster version 3, where 24 of 24 such copies became public on separate processes, and in a shard whose `SummarizeVersions` has not finished. [Upgrades](../docs/upgrades.md#roll-back) says so.

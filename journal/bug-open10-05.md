@@ -5,7 +5,7 @@
 - Found by: a failback on 2 x 40 machines, and reproduced in virtual time
 - Test: `TestControlVotersThatRestartTogetherKeepTheRunningLeader` (internal/multiraft)
 - Cost: none
-- Known issue: If the old primary restarts and its control voters reach only one other voter for 0.5 s, the control group can hold one needless election. It had no leader for 1.4 s in the run that showed it. Nothing is lost.
+- Known issue: If the old primary restarts and its control voters reach only one other voter for 0.5 s, the control group can hold one needless election. The earlier leader led again after 1.4 s in the run that showed it. Nothing is lost.
 
 The control leader lost its term 1.5 s after the old primary's restart ([that run](first-seconds.md#a-returning-voter-can-depose-the-control-leader)). [lead5-03](bug-lead5-03.md) is another needless election after a restart.
 

@@ -118,7 +118,7 @@ func (s *Store) freezeTrees() *flush {
 		catalog: catalog{HashSeed: s.hashSeed, LastGeneration: uint32(s.lastGeneration), Metadata: maps.Clone(s.metadata)},
 		dropped: slices.Sorted(slices.Values(s.dropped)),
 	}
-	trees := maps.Clone(s.trees)
+	trees, renameCount := maps.Clone(s.trees), s.renameCount
 	s.mutex.Unlock()
 	for id, tree := range trees {
 		v := tree.freezeMemtable()
@@ -127,6 +127,10 @@ func (s *Store) freezeTrees() *flush {
 			return s.freezeTrees()
 		}
 		f.trees = append(f.trees, frozenTree{id: id, tree: tree, view: v})
+	}
+	if s.getRenameCount() != renameCount { // A view may hold batches that its tree received under another ID.
+		f.releaseViews()
+		return s.freezeTrees()
 	}
 	slices.SortFunc(f.trees, func(a, b frozenTree) int { return cmp.Compare(a.tree.generation, b.tree.generation) })
 	return f

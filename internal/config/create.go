@@ -37,9 +37,11 @@ type CreateOptions struct {
 	Region          string
 	Domain          string
 	HTTPS           bool // Serve S3 with a certificate from the deployment's authority.
-	// NoEncryption creates no master keys, which saves about 3% of the CPU time of a write. It is for disks that the operating system encrypts (journal/encryption-at-rest.md).
+	// NoEncryption creates no master keys, which saves about 3% of the CPU time of a write. It is off by default, because a
+	// stolen disk would reveal its objects. Set it for disks that the operating system encrypts (journal/encryption-at-rest.md).
 	NoEncryption bool
-	// ManualFailover sets automatic_failover to false.
+	// ManualFailover sets automatic_failover to false, so that no client meets a stale read without an operator's decision. It is off by default, because
+	// writes then stop until the operator acts. Set it where that outage costs less than the stale reads (journal/failover-limits.md).
 	ManualFailover bool
 
 	LoadBalancerAddress string

@@ -13,7 +13,9 @@ type Consistency string
 // The modes of a bucket.
 const (
 	ConsistencyAvailable Consistency = "available" // It answers from the state that the cluster has.
-	ConsistencyStrict    Consistency = "strict"    // It refuses the request.
+	// ConsistencyStrict refuses the request, so that no client acts on a stale answer. It is not the default, because such requests
+	// then fail for as long as the old primary is away. Set it for backup and synchronization tools (journal/strict-buckets.md).
+	ConsistencyStrict Consistency = "strict"
 )
 
 // Validate returns an error unless c is one of the modes.

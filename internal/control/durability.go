@@ -13,7 +13,9 @@ type Durability string
 
 // The values of Durability.
 const (
-	DurabilityOneCluster   Durability = "one-cluster"
+	DurabilityOneCluster Durability = "one-cluster"
+	// DurabilityBothClusters makes a write wait for the standby, so that it survives the loss of the primary. It is not the default, because each write
+	// then takes a round trip of the link and another commit. Set it for data that cannot be uploaded again (journal/change-feed.md).
 	DurabilityBothClusters Durability = "both-clusters"
 )
 

@@ -15,6 +15,9 @@ func (c *Catalog) IterateFeedBuckets() iter.Seq[*Bucket] {
 }
 
 // SetBucketFeed enables or disables a bucket's change feed. A feed that is enabled already keeps its ID.
+//
+// A feed tells consumers of every change, drained ones included. It is off by default, because it adds about 30% to the CPU
+// time of applying a write and to the index. Enable it for a bucket that has a consumer (journal/change-feed.md).
 type SetBucketFeed struct {
 	Bucket    BucketReference
 	IsEnabled bool

@@ -31,6 +31,8 @@ type Options struct {
 	OnFatal func(error)
 	Logger  *slog.Logger
 	// IsDiskRestored states that the data directory is a copy, such as a block snapshot, that the disk token does not expose.
+	// Its replicas then cannot form a quorum that lacks later writes. It is off by default, because such a start needs
+	// both peers of each shard. Set it for the first start on such a copy (journal/restored-disks.md).
 	IsDiskRestored bool
 
 	FS           vfs.FS

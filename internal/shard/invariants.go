@@ -12,6 +12,7 @@ import (
 
 // WithViolationHandler makes a new replica check each change of a record or of its state, and returns it.
 // It passes every violated invariant to onViolation, and continues. A nil onViolation disables the checks.
+// Production nodes leave them off, because they cost time in each write. Enable them in every test (journal/shard-invariants.md).
 func (s *Shard) WithViolationHandler(onViolation func(error)) *Shard {
 	s.onViolation = onViolation
 	return s

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/config"
+	"github.com/epochstore/epochstore/internal/testutil/require"
 )
 
 const exampleDirectory = "../../deploy"
@@ -39,14 +40,16 @@ func readFile(t *testing.T, directory, name string) string {
 
 func TestExamplesAreGenerated(t *testing.T) {
 	directory := t.TempDir()
-	if *updatesExamples {
-		directory = exampleDirectory
-	}
 	if err := generateFiles(t, config.CreateOptions{HTTPS: true, Domain: "s3.example.com"}, directory); err != nil {
 		t.Fatal(err)
 	}
-	for _, name := range []string{HAProxyFileName, haproxyScriptName, "epochstore@.service", "epochstore-witness@.service"} {
-		if readFile(t, directory, name) != readFile(t, exampleDirectory, name) {
+	// haproxyScriptName has no example, which would repeat its template.
+	for _, name := range []string{HAProxyFileName, "epochstore@.service", "epochstore-witness@.service"} {
+		generated := readFile(t, directory, name)
+		if *updatesExamples {
+			require.NoError(t, os.WriteFile(filepath.Join(exampleDirectory, name), []byte(generated), 0o600))
+		}
+		if generated != readFile(t, exampleDirectory, name) {
 			t.Errorf("deploy/%s differs from the generated file; run go test ./internal/deploy -update", name)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/url"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/network/rawsocket"
@@ -37,6 +38,8 @@ type Options struct {
 	Dial        DialFunc      // Defaults to the operating system's TCP.
 	TLS         *tls.Config   // For https endpoints; nil uses the system roots.
 	ClockOffset time.Duration // Added to the time of each signature.
+	// ReleaseDescriptors, if set, runs when the process has no file descriptor for a new connection. The client then dials once more.
+	ReleaseDescriptors func()
 }
 
 // Client sends path-style requests to one endpoint. It is safe for concurrent
@@ -138,6 +141,10 @@ func (c *Client) dialConnection() (*connection, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), c.options.Timeout)
 	defer cancel()
 	conn, err := c.options.Dial(ctx, c.address)
+	if errors.Is(err, syscall.EMFILE) && c.options.ReleaseDescriptors != nil {
+		c.options.ReleaseDescriptors()
+		conn, err = c.options.Dial(ctx, c.address)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -26,3 +26,28 @@ The overlay's main edits came from that commit's trial and error: maps whose key
 
 The gate replays, and `.ci/run search` looks for new failures on the ordinary runtime. The README's test command stays on the ordinary runtime, because the overlay is tied to one release of Go.
 A replayed test does not depend on its speed, so it runs at the lowest priority beside the tests on real processes, which mostly wait. That overlap is most of the saving in time.
+
+## The race detector
+
+`go test -race ./internal/replication` crashed in three of three runs, with `ThreadSanitizer: CHECK failed` or a SIGSEGV, and never with a report of a race.
+The cause is in Go 1.26.8. `timer.unlockAndRun` runs a bubble's timers under the single context `bubble.timers.raceCtx`, whereas other timers use that of their processor.
+A goroutine that receives from an expired timer's channel runs that timer itself, so two threads can use the context at once. This needs nothing but the standard library:
+
+```go
+synctest.Test(t, func(*testing.T) {
+	for range 8 {
+		go func() {
+			for range 100_000 {
+				<-time.After(0)
+			}
+		}()
+	}
+})
+```
+
+| Flags | Result of 10 runs |
+|---|---|
+| `-race -cpu 6` | 9 failed checks, 2 of them the one of the replication tests, and 1 SIGSEGV |
+| `-race -cpu 1` | All pass. A planted race in a bubble is still reported |
+
+[Issue 78156 of Go](https://github.com/golang/go/issues/78156) reports a failed check under `testing/synctest` too.

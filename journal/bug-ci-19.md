@@ -11,7 +11,8 @@
 **Cause.** The pack disks were within their headroom, and that alone started an eviction, whatever it could free. The tests met it because their nodes saw the host's disk, which others had filled.
 
 **Fix.** While no upload is refused, a shard evicts only if its held bytes are at least the room that is left for it. The threshold falls to zero with the room, and the eviction stops
-by itself once it has freed enough. Separately, the nodes of a development cluster see a nominal disk.
+by itself once it has freed enough. Separately, the nodes of a development cluster see a nominal disk,
+as do the tests' `server` processes through `EPOCHSTORE_NOMINAL_DISKS`.
 
 | Option | Result |
 |---|---|

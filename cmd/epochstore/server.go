@@ -15,6 +15,8 @@ import (
 
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/node"
+	"github.com/epochstore/epochstore/internal/storage/pagecache"
+	"github.com/epochstore/epochstore/internal/tools/devcluster"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -53,7 +55,11 @@ func newProcessCommand(name, description, defaultNode string, sites ...topology.
 		if err != nil {
 			return err
 		}
-		return runNode(command.Context(), node.Options{Config: file, ID: id, IsDiskRestored: *isDiskRestored})
+		options := node.Options{Config: file, ID: id, IsDiskRestored: *isDiskRestored}
+		if os.Getenv(devcluster.NominalDisksVariable) == "1" {
+			options.FS = devcluster.NominalFS{FS: pagecache.DefaultFS}
+		}
+		return runNode(command.Context(), options)
 	}
 	return command
 }

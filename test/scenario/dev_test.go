@@ -36,7 +36,7 @@ func newShell(t *testing.T) shell {
 
 func (s shell) newCommand(line string) *exec.Cmd {
 	command := exec.Command("sh", "-ec", line)
-	command.Env = append(os.Environ(), "D="+s.directory,
+	command.Env = append(os.Environ(), "D="+s.directory, devcluster.NominalDisksVariable+"=1",
 		"PATH="+filepath.Dir(testcluster.GetBinary(s.t))+string(os.PathListSeparator)+os.Getenv("PATH"))
 	return command
 }

@@ -2,6 +2,10 @@ package devcluster
 
 import "github.com/cockroachdb/pebble/v2/vfs"
 
+// NominalDisksVariable, set to 1, gives the server and witness commands a NominalFS too. It is off by default, because the nodes then ignore
+// their reserves until a disk is about to fill. Set it only for a trial or a test on a disk that other programs use (journal/bug-ci-19.md).
+const NominalDisksVariable = "EPOCHSTORE_NOMINAL_DISKS"
+
 const (
 	nominalDiskBytes = 256 << 30
 	// minHostAvailableBytes is the free space of the host below which a node must refuse uploads by its own thresholds.

@@ -53,6 +53,8 @@ time, so its names and figures may be out of date. The [manual](../README.md#doc
 | [rate-cliffs](rate-cliffs.md) | Backlogs that shipped slower than steady replication |
 | [slow-nodes](slow-nodes.md) | Detecting a slow node, and moving its work |
 | [elastic-share](elastic-share.md) | Why users suffered on one machine, and background work that follows their latency |
+| [one-machine-limits](one-machine-limits.md) | What limits the default failback on one machine: the processors, and then the disk |
+| [one-machine-history](one-machine-history.md) | Figures of earlier commits on one machine |
 | [saturated-machine](saturated-machine.md) | Background work that yields while a machine has more runnable threads than cores |
 | [late-replicas](late-replicas.md) | Committing without a replica that is consistently late, and slow failure domains |
 | [write-tail](write-tail.md) | What the slowest writes wait for during a drain, late leaders, and a governor with three signals |

@@ -4,7 +4,7 @@
 
 A record took 290 bytes of index, and a drain cost 1.8 times as much at 15 million records a node as in a small store. The goals at 60 million were
 memory under 1 GB, a restart under 5 s, and a drain within 1.3 times. **The first two are met, and the third was missed** ([index-lookups.md](index-lookups.md) continues).
-[docs/performance.md](../docs/performance.md#a-large-index) has the results. The load average was 70 to 290 on 32 cores, so only runs that were side by side compare.
+[one-machine-history.md](one-machine-history.md#a-large-index) has the results. The load average was 70 to 290 on 32 cores, so only runs that were side by side compare.
 
 The old benchmark flattered any encoding: its digests were zero and its owner was `root`. Records now have random digests and body keys, a real user ID,
 a checksum, two headers and a tag. A random fill would have taken too long, so nine keys in ten are loaded in order. That gave three levels of 0.3, 1.4 and 6.0 GB.

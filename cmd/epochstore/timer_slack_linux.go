@@ -2,7 +2,6 @@ package main
 
 import (
 	"os"
-	"runtime"
 	"syscall"
 	"time"
 
@@ -18,9 +17,8 @@ const (
 )
 
 // raiseTimerSlack gives every thread nodeTimerSlack, if it can. It may execute the program again, so it must precede any other effect.
+// The caller must be locked to the first thread.
 func raiseTimerSlack() {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
 	if getTimerSlack() != kernelTimerSlack {
 		return
 	}

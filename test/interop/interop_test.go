@@ -36,14 +36,15 @@ const (
 	promotedPrefix   = "promoted"
 )
 
-func TestClientsOverHTTP(t *testing.T)  { runClients(t, false, (*testcluster.Cluster).GetEndpoint) }
-func TestClientsOverHTTPS(t *testing.T) { runClients(t, true, (*testcluster.Cluster).GetEndpoint) }
-func TestClientsThroughHAProxy(t *testing.T) {
-	runClients(t, true, (*testcluster.Cluster).StartHAProxy)
+// The subtests run one at a time, because each stores 3.5 GB.
+func TestClients(t *testing.T) {
+	t.Parallel()
+	t.Run("HTTP", func(t *testing.T) { runClients(t, false, (*testcluster.Cluster).GetEndpoint) })
+	t.Run("HTTPS", func(t *testing.T) { runClients(t, true, (*testcluster.Cluster).GetEndpoint) })
+	t.Run("HAProxy", func(t *testing.T) { runClients(t, true, (*testcluster.Cluster).StartHAProxy) })
 }
 
 func runClients(t *testing.T, usesHTTPS bool, getEndpoint func(*testcluster.Cluster) string) {
-	t.Parallel()
 	cluster := testcluster.Start(t, devcluster.Options{HTTPS: usesHTTPS, ManualFailover: true})
 	endpoint := getEndpoint(cluster)
 	cluster.WaitUntilRoutedTo(endpoint, topology.ClusterA)

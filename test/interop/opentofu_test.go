@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/testutil/testcluster"
@@ -20,6 +21,7 @@ func TestOpenTofuManagesATaggedBucket(t *testing.T) {
 	cluster.WaitUntilRoutedTo(cluster.GetEndpoint(), topology.ClusterA)
 	directory := t.TempDir()
 	s := newSession(t, cluster, cluster.GetEndpoint(), directory, "opentofu")
+	s.clientDelay = time.Minute // The provider confirms a new lifecycle configuration ten times, 5 s apart.
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "bucket.tf"), require.Value(os.ReadFile("testdata/bucket.tf")), 0o600))
 	runTofu := func(team string, arguments ...string) {
 		t.Helper()

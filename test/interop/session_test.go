@@ -18,6 +18,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/testutil/testcluster"
 )
@@ -41,6 +42,8 @@ type session struct {
 	home          string
 	bucket        string
 	endpoint      string
+	// clientDelay is how long a client sleeps by design. It extends the timeout of each program.
+	clientDelay time.Duration
 }
 
 func newSession(t *testing.T, cluster *testcluster.Cluster, endpoint, directory, name string) *session {
@@ -76,7 +79,7 @@ func (s *session) runProgram(environment []string, program string, arguments ...
 // tryProgram returns the standard output of a client. The client inherits none
 // of the user's settings, so it can reach only the test's deployment.
 func (s *session) tryProgram(environment []string, program string, arguments ...string) (string, error) {
-	ctx, cancel := context.WithTimeout(s.t.Context(), testcluster.Timeout)
+	ctx, cancel := context.WithTimeout(s.t.Context(), testcluster.Timeout+s.clientDelay)
 	defer cancel()
 	command := exec.CommandContext(ctx, program, arguments...)
 	command.Env = append([]string{"PATH=" + os.Getenv("PATH"), "HOME=" + s.home, "LANG=C.UTF-8", "AWS_EC2_METADATA_DISABLED=true",

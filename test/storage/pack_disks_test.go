@@ -4,6 +4,7 @@ package storage
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -106,4 +107,16 @@ func TestDiskLifeCycle(t *testing.T) {
 			t.Fatalf("the body of object %d differs; error: %v", index, err)
 		}
 	}
+}
+
+func TestDiskReplacementCanBeRepeatedAfterAFailure(t *testing.T) {
+	t.Parallel()
+	cluster, a0 := testcluster.Start(t, devcluster.Options{DiskCount: 2}), topology.NewNodeID(topology.ClusterA, 0)
+	cancelled, cancel := context.WithCancel(t.Context())
+	cancel()
+	cluster.RequireNoError(cluster.FailDisk(a0, 0))
+	if err := cluster.ReplaceDisk(cancelled, a0, 0); err == nil {
+		t.Fatal("ReplaceDisk succeeded with a cancelled context, expected an error")
+	}
+	cluster.WaitUntil("ReplaceDisk succeeds", func() bool { return cluster.ReplaceDisk(t.Context(), a0, 0) == nil })
 }

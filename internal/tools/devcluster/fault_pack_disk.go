@@ -2,6 +2,7 @@ package devcluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -84,11 +85,11 @@ func (c *Cluster) FailDisk(id topology.NodeID, diskIndex int) error {
 
 // ReplaceDisk puts an empty disk in the place of a pack disk of the running node id.
 func (c *Cluster) ReplaceDisk(ctx context.Context, id topology.NodeID, diskIndex int) error {
-	if err := c.FailDisk(id, diskIndex); err != nil {
+	if err := c.FailDisk(id, diskIndex); err != nil && !errors.Is(err, os.ErrNotExist) { // A failed attempt may have removed the directory.
 		return err
 	}
 	directory := c.ListPackDirectories(id)[diskIndex]
-	if err := os.Remove(directory); err != nil {
+	if err := os.RemoveAll(directory); err != nil {
 		return err
 	}
 	client, err := operator.Dial(c.GetConfig())

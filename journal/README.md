@@ -159,6 +159,8 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 
 | ID | Class | State | Test |
 |---|---|---|---|
+| [promises-01](bug-promises-01.md) | PROMISE | open | `TestRestoreWithWriteOffLeavesNoUnreadablePackOfRetainedCopies` (test/simulation) |
+| [open10-05](bug-open10-05.md) | PROMISE | open | `TestControlVotersThatRestartTogetherKeepTheRunningLeader` (internal/multiraft) |
 | [failback9-05](bug-failback9-05.md) | PROMISE | open | `TestRemovalUncoversNoVersionBeneathAnUnshippedMarker` (test/keysearch) |
 | [failback9-03](bug-failback9-03.md) | PROMISE | open | `TestGrantOnANullVersionWaitsForTheBodyOfItsReplacement` (test/keysearch) |
 | [undo8-03](bug-undo8-03.md) | PROMISE | open | `TestSupersededEditOfADeferredEntryIsRetained` (internal/shard) |
@@ -174,6 +176,17 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [record-16](bug-record-16.md) | PROMISE | open | `TestForwardedReadOutlastsSlowShipping` (test/simulation) |
 | [record6-01-late](bug-record6-01-late.md) | PROMISE | open | `TestBucketChangeIsAcknowledgedWithinItsEpoch` (test/simulation) |
 | [sdk-01-large-upload](bug-sdk-01-large-upload.md) | PROMISE | open | `TestRefusedLargeUploadIsRepeated` (internal/deploy) |
+| [open10-06](bug-open10-06.md) | PROMISE | fixed | `TestFinalVersionsOfEveryKeyAreListedThroughAllNodes` (internal/tools/workload), `TestSecondFailureNeedsTwoPartlyDrainedBacklogs` (internal/tools/bench) |
+| [open10-02](bug-open10-02.md) | SECURITY | fixed | `TestVersionRemovalDoesNotRevealWhichKeysTheSourceHas` (test/migration) |
+| [open10-04](bug-open10-04.md) | PROMISE | fixed | `TestFullDiskDuringARotationIsNoErrorOfTheMasterKey` (internal/maintenance/encryption) |
+| [promises-03](bug-promises-03.md) | PROMISE | fixed | `TestDiskReplacementCanBeRepeatedAfterAFailure` (test/storage) |
+| [ci-20](bug-ci-20.md) | PROMISE | fixed | `TestFlushStoresATreeThatIsRenamedMeanwhileUnderItsNewID` (internal/storage/writeback) |
+| [promises-02](bug-promises-02.md) | PROMISE | fixed | `TestMainGoroutineStaysOnTheThreadWithTheParentDeathSignal` (cmd/epochstore) |
+| [open10-01](bug-open10-01.md) | LOSS | fixed | `TestImportWaitsForAStandbyThatMayHaveTombstones` (test/migration) |
+| [features-01](bug-features-01.md) | PROMISE | fixed | `TestMovedDateIsReportedOnlyWithAnEdit` (internal/feed) |
+| [ci-19](bug-ci-19.md) | LOSS | fixed | `TestLowSpaceKeepsHeldCopiesThatCannotRelieveIt` (test/simulation), `TestNodeSeesTheHostDiskOnlyWhenItIsAboutToFill` (internal/tools/devcluster) |
+| [operators-05](bug-operators-05.md) | PROMISE | fixed | `TestQuotaCountsOpenUploadsAndTheirParts` (test/operation) |
+| [open10-03](bug-open10-03.md) | PROMISE | fixed | `TestSustainedOverloadOfTheOnlyUserIsRefusedQuickly` (internal/gateway) |
 | [overload9-01](bug-overload9-01.md) | PROMISE | fixed | `TestSlowDisksAreNoOverloadAmongSeveralUsers`, `TestElectionDoesNotDelayOtherShardsAmongSeveralUsers`, `TestStallOfAllShardsRefusesNoRequest` (internal/gateway) |
 | [failback9-04](bug-failback9-04.md) | SECURITY | fixed | `TestReplay` (test/keysearch) |
 | [overload9-02](bug-overload9-02.md) | PROMISE | fixed | `TestOverloadedNodeDoesNotQueueForTheProcessors`, `TestExcessListingsAreRefusedWithoutOtherRequests` (internal/gateway) |

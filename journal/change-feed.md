@@ -62,6 +62,31 @@ The remaining figures are from a busy shared machine with seven cores for the ru
 
 With 3 nodes per cluster and no link delay, the median write of 1 KB took 6.4 ms, and 11.2 ms with `both-clusters`. One of 200 KB took 12.6 and 41.1 ms.
 
+## The share of a write's processor time
+
+The limit is 10%. These runs are `bench steady --nodes 3` on the servers of 94d6b7ba, with bodies of 4 KiB, a memory file system and six cores of a busy machine.
+Each figure is all servers' processor time per write in µs, without / with the option. The intervals are 95% intervals of the mean of the pairs' ratios.
+
+| Method | Option | Pairs | Cost |
+|---|---|---|---|
+| Alternating, `--rate 5000 --hot-keys 10000 --duration 10s` | `--feed` | 666/713, 656/715, 666/726, 674/703, 693/757 | 7.7 ± 2.7% |
+| | `--feed-consumers 1` | 666/670, 656/682, 668/693, 666/732, 646/660, 674/729, 693/730 | 4.9 ± 3.1% |
+| Both at once on the same cores, `--rate 4000 --hot-keys 5000 --duration 15s` | `--feed` | 533/543, 545/565, 515/531, 551/564, 446/452 | 2.5 ± 1.1% |
+| | `--feed-consumers 1` | 498/514, 532/571, 460/475, 504/531, 490/518, 529/559, 516/553, 462/479 | 5.2 ± 1.4% |
+
+Every mean is within the limit, and three of the four intervals are. A node that gets less processor time forms larger batches, so its time per write *falls*, to as little as 417 µs.
+Other load therefore distorts alternating runs by more than the feed costs, which is why the second method runs both deployments at once.
+
+The table omits the alternating pairs with such a run, of under 600 µs: 668/434, 417/433, 637/506 and 646/520 with `--feed`, and 417/445 and 637/477 with a consumer.
+It also omits three simultaneous pairs with `--feed` in which both deployments were overloaded and refused requests: 518/490, 452/470 and 432/482.
+
+In the alternating runs with a consumer, the p99 from a write to its event was 23 to 52 ms in the seven pairs above, and 200 and 549 ms in the two disturbed ones.
+
+## POST and copies
+
+Amazon names the request in an `ObjectCreated` event. Neither a write's command nor its record holds it, and the standby needs it too, because it delivers events after a failover.
+Telling a POST or a copy from a PUT would therefore take a new field in the stored and shipped record. They stay `ObjectCreated:Put`, and a rule that would miss them is refused.
+
 ## What failed
 
 - *Seen* was first taken from the end of the previous page. That was too old.

@@ -42,6 +42,20 @@ The second run misses the gate of 5 ms more at p99. Users lose about half of the
 `TestImportUnderLoadAndFaults` with 300,000 keys from MinIO (333,015 versions and delete markers, 15 multipart objects) passed through a node kill, a cut link, a failover and a failback,
 once with each design. Users changed 32,387 and 24,093 keys. The copy took 197 and 102 s, and the comparison 28 and 26 s.
 
+It also passed with a million keys at b107f8ee: 1,110,050 versions and delete markers, 50 multipart objects and 1.4 GB. Eight users changed 126,944 keys meanwhile.
+MinIO, both clusters and the users shared six cores. The copy took 633 s, with the node kill, the cut link, the failover and the failback, and the comparison 191 s. No key failed.
+The test then compared, on both clusters, the listed history of every key that no user had changed, and read every changed key and about 2,000 others.
+An earlier attempt on twelve cores had copied every key after 531 s, and ended at a test timeout that was too short for the comparison.
+
+```sh
+go test ./test/migration -timeout 40m -run TestImportUnderLoadAndFaults -key-count 1000000 -source-endpoint http://127.0.0.1:9000 -source-key ID:SECRET
+```
+
+## An import without progress
+
+The control state keeps the time at which the checkpoint last advanced, and the diagnosis compares it with the present. A flag that the coordinator sets would miss a coordinator that cannot start.
+The last error alone would fire for a source that merely throttles. One large object also holds the checkpoint, so an import without an error gets an hour before `ImportStalled`.
+
 ## What remains
 
 - One node lists the source in order, which bounds the rate at that of one listing: 11,000 to 18,000 keys/s from this MinIO.

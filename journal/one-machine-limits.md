@@ -39,7 +39,7 @@ A queue of a second forms at once, and the drain leaves nothing to clear it with
 
 Decrypting is 9% of that, and 6% of the old primary's next ten seconds. Encryption at rest is 1% of the new primary's time.
 
-**The disk limits the rest.** Its [token bucket](elastic-share.md) was empty after 8 to 12 s, and 4 to 6 GB, in at least seven of the 15 runs. It then takes about 400 MB/s and 100 flushes a second, with a third of the cores idle.
+**The disk limits the rest.** Its [token bucket](elastic-share.md) was empty after 8 to 14 s, and 4 to 8 GB, in at least seven of the 15 runs. It then takes about 400 MB/s and 100 flushes a second, with a third of the cores idle.
 The users alone write 190 MB/s into one cluster's logs, and their replication adds to that. A whole drain writes about 9 GB. The runs that ended within 16 s were all on the first machine.
 
 ## Options

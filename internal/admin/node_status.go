@@ -109,7 +109,7 @@ func (s *Server) GetUsage() NodeUsage {
 		usage.IsRefusingReads = s.options.Control.IsRefusingReads()
 		usage.RetryingObjects = s.options.Replication.GetStatistics().RetryingObjects
 	}
-	usage.CPUSeconds, usage.MemoryBytes, usage.PeakMemoryBytes = getProcessUsage()
+	usage.CPUSeconds, usage.MemoryBytes, usage.PeakMemoryBytes = s.options.GetProcessUsage()
 	for _, group := range s.options.Host.ListGroups() {
 		status := group.GetStatus()
 		if status.Recovering || status.IsStale {

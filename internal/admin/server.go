@@ -61,6 +61,7 @@ type ServerOptions struct {
 	GetCertificateExpiries func() map[string]time.Time
 	GetEncryptionStatus    func() encryption.Status
 	GetErasureStatus       func() erasure.Status
+	GetProcessUsage        func() (cpuSeconds float64, memoryBytes, peakMemoryBytes uint64)
 
 	// The remaining fields are nil on a witness.
 	GetS3Statistics   func() s3.Statistics

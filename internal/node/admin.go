@@ -17,6 +17,7 @@ func (n *Node) serveAdmin() error {
 	options := admin.ServerOptions{
 		Transport: n.transport, Host: n.host, Control: n.control, Log: n.log, Store: n.store, Disks: n.disks, Fragments: n.fragments,
 		GetCertificateExpiries: n.getCertificateExpiries, GetErasureStatus: n.erasure.GetStatus, GetEncryptionStatus: n.encryption.GetStatus, Now: n.options.Now,
+		GetProcessUsage: n.options.GetProcessUsage,
 	}
 	if n.s3 != nil {
 		options.RestoreObject, options.IsSpaceLow = n.gateway.RestoreObject, n.isSpaceLow

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/epochstore/epochstore/internal/admin"
 	"github.com/epochstore/epochstore/internal/config"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/network/pki"
@@ -35,15 +36,16 @@ type Options struct {
 	// both peers of each shard. Set it for the first start on such a copy (journal/restored-disks.md).
 	IsDiskRestored bool
 
-	FS           vfs.FS
-	GetFileID    func(path string) (FileID, error) // For the files of FS.
-	TLS          *tls.Config                       // Defaults to the node's files in certificate_directory.
-	SecretsKey   *pki.SecretsKey                   // Defaults to the key in certificate_directory, except on a witness.
-	MasterKey    masterkey.Provider                // Defaults to the [[master_key]] entries of the node's site, if any.
-	ListenPeer   transport.ListenFunc
-	DialPeer     transport.DialFunc
-	ListenClient transport.ListenFunc // For the S3 and admin addresses.
-	Now          func() time.Time     // The wall clock.
+	FS              vfs.FS
+	GetFileID       func(path string) (FileID, error) // For the files of FS.
+	TLS             *tls.Config                       // Defaults to the node's files in certificate_directory.
+	SecretsKey      *pki.SecretsKey                   // Defaults to the key in certificate_directory, except on a witness.
+	MasterKey       masterkey.Provider                // Defaults to the [[master_key]] entries of the node's site, if any.
+	ListenPeer      transport.ListenFunc
+	DialPeer        transport.DialFunc
+	ListenClient    transport.ListenFunc // For the S3 and admin addresses.
+	GetProcessUsage func() (cpuSeconds float64, memoryBytes, peakMemoryBytes uint64)
+	Now             func() time.Time // The wall clock.
 
 	// SegmentSize and MemoryBytes override the defaults of segmentlog.Options and rowstore.Options.
 	SegmentSize int
@@ -88,6 +90,9 @@ func (o *Options) applyDefaults() {
 	}
 	if o.GetFileID == nil {
 		o.GetFileID = getFileID
+	}
+	if o.GetProcessUsage == nil {
+		o.GetProcessUsage = admin.GetProcessUsage
 	}
 	if o.ListenClient == nil {
 		o.ListenClient = transport.ListenTCP

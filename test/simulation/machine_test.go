@@ -117,6 +117,8 @@ func (m *machine) start() {
 		MemoryBytes:    nodeMemoryBytes,
 		MinCellSize:    minCellSize,
 
+		// The real figures would change the length of a report between two runs of a seed.
+		GetProcessUsage:  func() (float64, uint64, uint64) { return 1, nodeMemoryBytes, nodeMemoryBytes },
 		OnShardViolation: m.reportShardViolation,
 	})
 	if m.isRemovedBy(err) {

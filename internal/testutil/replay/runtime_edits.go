@@ -78,6 +78,8 @@ var runtimeEdits = map[string][]edit{
 		"func mallocgc(size uintptr, typ *_type, needzero bool) unsafe.Pointer {",
 		"func mallocgc(size uintptr, typ *_type, needzero bool) unsafe.Pointer {\nif getg().bubble != nil { bubbleAllocatedBytes += uint64(size) }",
 	}},
+	// The caches of type assertions and type switches grow at random times, which must not move a collection.
+	"runtime/iface.go": {{"\tnewC := (*abi.", "\tif getg().bubble != nil { bubbleAllocatedBytes -= uint64(newSize) }\n\tnewC := (*abi."}},
 	// Nodes size their worker pools and credits by the processor count.
 	"runtime/debug.go": {{"func GOMAXPROCS(n int) int {", "func GOMAXPROCS(n int) int {\nif n <= 0 && getg().bubble != nil { return 8 }"}},
 	// math/rand, hash/maphash and the order of maps.

@@ -6,7 +6,16 @@ type edit struct{ original, replacement string }
 // runtimeSupport is appended to runtime/synctest.go. Only one bubble runs at a time, because testing.T.Parallel does nothing.
 const runtimeSupport = `
 // collectionIntervalBytes is how much a bubble allocates between two collections.
-const collectionIntervalBytes = 384 << 20
+const collectionIntervalBytes = 320 << 20
+
+// getCountedBytes returns how far an allocation of size bytes advances the next collection. A collection empties every sync.Pool, so it
+// must not move between runs. The number of small objects does vary, such as that of the nodes of a sync.Map whose keys are addresses.
+func getCountedBytes(size uintptr) uint64 {
+	if getg().bubble == nil || size < 256 {
+		return 0
+	}
+	return uint64(size)
+}
 
 var (
 	isBubbleRunning      bool
@@ -76,10 +85,10 @@ var runtimeEdits = map[string][]edit{
 	},
 	"runtime/malloc.go": {{
 		"func mallocgc(size uintptr, typ *_type, needzero bool) unsafe.Pointer {",
-		"func mallocgc(size uintptr, typ *_type, needzero bool) unsafe.Pointer {\nif getg().bubble != nil { bubbleAllocatedBytes += uint64(size) }",
+		"func mallocgc(size uintptr, typ *_type, needzero bool) unsafe.Pointer {\nif counted := getCountedBytes(size); counted > 0 { bubbleAllocatedBytes += counted }",
 	}},
 	// The caches of type assertions and type switches grow at random times, which must not move a collection.
-	"runtime/iface.go": {{"\tnewC := (*abi.", "\tif getg().bubble != nil { bubbleAllocatedBytes -= uint64(newSize) }\n\tnewC := (*abi."}},
+	"runtime/iface.go": {{"\tnewC := (*abi.", "\tbubbleAllocatedBytes -= getCountedBytes(newSize)\n\tnewC := (*abi."}},
 	// Nodes size their worker pools and credits by the processor count.
 	"runtime/debug.go": {{"func GOMAXPROCS(n int) int {", "func GOMAXPROCS(n int) int {\nif n <= 0 && getg().bubble != nil { return 8 }"}},
 	// math/rand, hash/maphash and the order of maps.

@@ -17,7 +17,7 @@ The overlay's main edits came from that commit's trial and error: maps whose key
 
 ## What was new, and what failed
 
-- A collection runs when the bubble is idle and has allocated 384 MiB. Virtual time was no usable trigger, because tests sleep for milliseconds or for days.
+- A collection runs when the bubble is idle and has allocated 320 MiB [in large objects](bug-ci-21.md). Virtual time was no usable trigger, because tests sleep for milliseconds or for days.
 - `t.Parallel` does nothing, and random numbers outside a bubble are seeded too. Otherwise the order of a table's subtests decides which one pays for lazy initialization, which shifts its random numbers.
 - Each process has its own temporary directory, because a name that is taken costs `os.MkdirTemp` another number.
 - A map table of 32,768 slots, as in that commit, overflowed a 16-bit field in four tests with large maps. 8,192 is the largest size that does not.

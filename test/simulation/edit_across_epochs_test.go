@@ -122,3 +122,25 @@ func TestSelfCopyAfterASwitchoverRestatesNothingThatTheDrainHasJustReplaced(t *t
 		}
 	})
 }
+
+// The copy of a large object can take longer than shard.ReplacedStateWindow.
+func TestLongMultipartSelfCopyKeepsARevocationThatDrainsBeforeItsCompletion(t *testing.T) {
+	runInEachVersioning(t, func(f versionFixture, _ control.VersioningStatus) {
+		expectedStatuses := map[string]int{"revoked": http.StatusForbidden, "unchanged": http.StatusOK, "newly-shared": http.StatusOK}
+		f.sendPut("revoked", "", []byte("shipped"), publicACLHeader)
+		f.sendPut("unchanged", "", []byte("shipped"), publicACLHeader)
+		f.sendPut("newly-shared", "", []byte("shipped"))
+		copies := map[string]*multipartCopy{}
+		f.runFailback(func(topology.Site) { f.makePrivate("revoked") }, func(topology.Site) {
+			for key := range expectedStatuses {
+				copies[key] = f.startMultipartCopy(key, noCacheHeader, publicACLHeader).copyPart("", "bytes=0-6")
+			}
+		})
+		time.Sleep(shard.ReplacedStateWindow)
+		for key, expected := range expectedStatuses {
+			copies[key].requireCompletionStatus(http.StatusOK)
+			f.requireReplicatedStatus(key, expected)
+			f.requireHeader(key, noCacheHeader)
+		}
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -56,9 +57,13 @@ func TestEveryKindIsDocumented(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	// The page has a table for each severity with alerts, and then a paragraph for the rest.
+	_, rest, _ := strings.Cut(string(content), "| Critical |")
+	sections := strings.SplitN(rest, "\n\n", 4)
 	for _, d := range definitions {
-		if !strings.Contains(string(content), "`"+string(d.kind)+"`") {
-			t.Errorf("docs/monitoring.md does not name the kind %s", d.kind)
+		index := slices.Index([]Severity{Critical, Warning, Info}, d.severity)
+		if index >= len(sections) || !strings.Contains(sections[index], "`"+string(d.kind)+"`") {
+			t.Errorf("docs/monitoring.md does not list the kind %s under the severity %s", d.kind, d.severity)
 		}
 	}
 }

@@ -1,7 +1,7 @@
 # Bucket policies
 
 **Problem.** ACLs cannot give a service read access to a whole bucket, or forbid a delete. Authorization was also spread over five
-helpers, three of which let the bucket's owner skip a check. A `Deny` must bind the owner too.
+functions, three of which let the bucket's owner skip a check. A `Deny` must bind the owner too.
 
 **Decision.** `isAllowed` in package `s3` decides every access, and a write repeats its accesses before it commits if the bucket has changed.
 A policy is parsed when its catalog row is decoded, so no node can hold half of one. Principals are bound to user IDs when the policy is set.

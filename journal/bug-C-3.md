@@ -7,7 +7,7 @@
 - Cost: none
 - Known issue: While the old primary is away, DeleteBucket answers 503 for a bucket that is older than the failover, because it may hold unshipped uploads.
 
-The brief says that no user may be blocked. Two cases no longer are: a bucket that was [created after the failover](bug-C-3-new-bucket.md), and a bucket without a backlog
+The goal is that an outage blocks no user. Two cases no longer are: a bucket that was [created after the failover](bug-C-3-new-bucket.md), and a bucket without a backlog
 on an old primary that still reaches the control group ([drain-K21](bug-drain-K21.md), `TestBucketWithoutBacklogCanBeDeletedWhileTheLinkIsCut`).
 
 For the rest, refusing is the only safe answer. Take two histories: in one the old primary acknowledged an upload just before it failed, and in the other it did not. Replication is

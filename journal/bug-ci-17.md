@@ -2,7 +2,7 @@
 
 - Class: PROMISE
 - State: fixed
-- Found by: the seeded simulation, in a refused CI run
+- Found by: the seeded simulation, in a failed CI run
 - Test: `TestSeededFaults` (test/simulation)
 - Cost: in each seed, the faults begin one change of policy later
 

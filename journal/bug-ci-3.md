@@ -2,7 +2,7 @@
 
 - Class: PROMISE
 - State: fixed
-- Found by: two refused submissions
+- Found by: two failed CI runs
 - Test: none; `.ci/run` prints the summary
 - Cost: none
 

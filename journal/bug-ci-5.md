@@ -2,7 +2,7 @@
 
 - Class: PROMISE
 - State: fixed
-- Found by: a refused submission
+- Found by: a failed CI run
 - Test: `TestOutageNeitherLosesNorPublishesObjects` (test/interop)
 - Cost: none
 

@@ -13,4 +13,4 @@ Before [record-14-stop](bug-record-14-stop.md), the fatal error of the configura
 
 The process now exits with an error a minute after its last request has finished, and at most 925 s after the signal, below the systemd units' 930 s.
 The timeout does not depend on what blocks. The next start recovers as after a crash.
-In one run of the tester's script, the node exited with 1 after 61.6 s, started again once there was space, and all 64 objects were intact.
+In one run of that test's script, the node exited with 1 after 61.6 s, started again once there was space, and all 64 objects were intact.

@@ -2,7 +2,7 @@
 
 - Class: PROMISE
 - State: fixed
-- Found by: a tester of the load balancer, with a delaying relay
+- Found by: an independent test of the load balancer, with a delaying relay
 - Test: `TestDistantNodeIsDownAfterOneRefusedCheck` (internal/deploy)
 - Cost: a single 503 of a slow health check takes a node out of service until its next check passes
 

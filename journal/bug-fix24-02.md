@@ -2,7 +2,7 @@
 
 - Class: PROMISE
 - State: fixed
-- Found by: a tester of the load balancer, with a delaying relay
+- Found by: an independent test of the load balancer, with a delaying relay
 - Test: `TestShutdownKeepsIdleConnectionsForADistantLoadBalancer` (test/simulation)
 - Cost: a node that has served HAProxy takes 4 s longer to stop, so the failover after a SIGTERM to a whole cluster starts that much later
 

@@ -2,7 +2,7 @@
 
 - Class: HANG
 - State: fixed
-- Found by: a tester who reviewed the fix of record2-02
+- Found by: an independent review of the fix of record2-02
 - Test: `TestRemovedSiblingsAddNoRowsForCopiesOfThePeer` (internal/shard)
 - Cost: none
 

@@ -2,7 +2,7 @@
 
 - Class: SECURITY
 - State: fixed
-- Found by: a tester who reviewed the fix of fix8-01
+- Found by: an independent review of the fix of fix8-01
 - Test: `TestReplay` and `TestSearch/sibling-grants` (test/keysearch)
 - Cost: 16 bytes for each record in memory, and one stored byte for a marked register
 

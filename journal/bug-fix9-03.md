@@ -2,7 +2,7 @@
 
 - Class: PROMISE
 - State: fixed
-- Found by: a tester who reviewed the fix of fix8-01
+- Found by: an independent review of the fix of fix8-01
 - Test: `TestReplay` and `TestSearch/copy-grantees` (test/keysearch)
 - Cost: none beyond that of units-10
 

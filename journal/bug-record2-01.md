@@ -2,7 +2,7 @@
 
 - Class: HANG
 - State: fixed
-- Found by: a tester who wrote hot keys over a slow link
+- Found by: an independent test with hot keys over a slow link
 - Test: `TestReplacedVersionsShipBesideUrgentContent` (internal/replication)
 - Cost: one more read of the record for each body or chunk that the content pipeline sends
 

@@ -2,7 +2,7 @@
 
 - Class: SECURITY
 - State: fixed
-- Found by: a tester who checked random histories against a model
+- Found by: an independent check of random histories against a model
 - Test: `TestReplay` and `TestSearch/siblings` (test/keysearch)
 - Cost: a self-copy with a sibling keeps one more row until it is stable; during a drain, a write to a self-copy of an earlier epoch scans the key's self-copies, and may write a snapshot
 

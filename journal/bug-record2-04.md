@@ -2,7 +2,7 @@
 
 - Class: HANG
 - State: fixed
-- Found by: a tester who checked random histories against a model
+- Found by: an independent check of random histories against a model
 - Test: `TestReplay` and `TestSearch/null-copies` (test/keysearch)
 - Cost: none
 

@@ -2,7 +2,7 @@
 
 - Class: SECURITY
 - State: fixed
-- Found by: a tester who checked random histories against a model
+- Found by: an independent check of random histories against a model
 - Test: `TestReplay` and `TestSearch/null-removals` (test/keysearch)
 - Cost: a self-copy beneath the peer's current version waits for the body of a new current version, as a plain key edit does
 

@@ -11,7 +11,7 @@ and a node to 2 GB.
 | Index the rows by the revision of their last change, and let a node pull pages | Chosen. A delta and a full copy are one scan, and it resumes from any source |
 
 The rows are in copy-on-write B-trees. Applying a command took 0.19 ms with 10 buckets and 0.36 ms with 150,000 buckets and users,
-on a busy machine. docs/catalog.md has the figures for real processes.
+on a busy machine.
 
 A node adopts a configuration and its catalog together. Letting the catalog lag would have broken DeleteBucket, which relies on every
 node of a later epoch knowing the deletion flag. Instead, a renewal extends the lease before the adoption if the epoch is the same and no key
@@ -28,3 +28,18 @@ the wall clock, so a restarted node serves nothing until its first renewal. The 
 
 **The secrets key** is a file. Deriving it from each node's TLS key would have needed no migration step, but replacing all certificates
 would then destroy every secret.
+
+## A large catalog
+
+These figures are from one run of 2 x 3 nodes on a 32-vCPU AMD EPYC machine that other work kept busy. 64 clients change the
+catalog while one uploads small objects in sequence:
+`go test -tags long ./test/operation -run LargeCatalog -v -catalog-size 100000`.
+
+| Phase | Duration | Uploads a second | Slowest upload | Peak memory of a node |
+|---|---|---|---|---|
+| No change | 1 s | 108 | 26 ms | 45 MB |
+| Create 100,000 buckets | 126 s | 103 | 108 ms | 335 MB |
+| Set 160 CORS documents of 60 KB | 1.2 s | 118 | 37 ms | 431 MB |
+| Create 100,000 users | 139 s | 107 | 82 ms | 474 MB |
+
+In a later run with that catalog, a restarted control voter served after 4.9 s, and a node with an empty disk after 6.9 s.

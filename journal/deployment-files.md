@@ -40,3 +40,7 @@ a signal or a file watcher. Renewal signs the authority again with its own key, 
 
 The access log costs 3.1 µs and three allocations a request (`BenchmarkLogAccess`), 1% of the budget of a write. That did not justify
 replacing `log/slog` with a formatter of our own. It is off by default for its disk space: about 60 GB a day at 2,000 requests a second.
+
+**Reloading with `-sf`.** A second HAProxy 2.6.12 that was started with `-sf` and without `-x` crashed the first in three of three runs, with `bug condition "l->rx.fd == -1"` in `pause_listener`.
+A download through the first ended early. The likely cause is the abstract socket of the hold: the new process cannot bind it, and so makes the old one pause its listeners.
+A reload in master-worker mode, which Debian's unit uses, passes the sockets on, and completed the download in two of two runs. The manual therefore prescribes that mode.

@@ -49,11 +49,11 @@ At 20 MB/s and 40 ms, the median queue grows from 26 to 29 ms and the longest fr
 
 A link also stays ample for 5 s after a fast period. That has a unit test, and no measured gain of its own.
 
-## A helper that fails at once
+## A builder that fails at once
 
-With the filter, 139 MB still took the plain route on separate machines, from the two neighbours of a slow sender. A helper that found its link scarce refused each job at once, and
+With the filter, 139 MB still took the plain route on separate machines, from the two neighbours of a slow sender. A builder that found its link scarce refused each job at once, and
 that counted as no sample. So it looked idle and got every job, and each refused pack took the plain route. The stalled shards at full size also had adjacent senders.
-Such a refusal now counts as a failure, and the leader assigns the pack again. In virtual time, a capped helper caused 5 plain packs and a failing one 3. Both now cause none.
+Such a refusal now counts as a failure, and the leader assigns the pack again. In virtual time, a capped builder caused 5 plain packs and a failing one 3. Both now cause none.
 
 ## Separate machines
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Three of five submissions failed a CI that had just passed on the same commit. A seed fixed the faults and the requests, but not the order of goroutines or the nodes' random numbers,
+Three of five CI runs failed on a commit that had just passed. A seed fixed the faults and the requests, but not the order of goroutines or the nodes' random numbers,
 so each run of CI was a new search with about 1,000 chances to find a rare bug. The property tests drew new inputs too.
 
 ## Options

@@ -78,7 +78,7 @@ With one cap of 20 MB/s for all nodes, 668 MB of real sizes drained in 35.6 s on
 With a cap for each node, the node with the most videos ends last: by calculation 12% after the mean of 5 nodes, and 23% after that of 40. So idle nodes forward whole requests.
 In virtual time, one shard then drains in under 4/9 of the time that its leader alone needs, with three nodes. This has not run on separate machines.
 
-It first delayed a pulled video from under 8 s to 13 to 21 s, on a link of 200 KB/s for all nodes, because priorities hold only within a node. Handing over only urgent bodies while there are any did not help, since the helpers
+It first delayed a pulled video from under 8 s to 13 to 21 s, on a link of 200 KB/s for all nodes, because priorities hold only within a node. Handing over only urgent bodies while there are any did not help, since the forwarding nodes
 still held earlier ones. A node now asks for no help below 1 MiB/s.
 
 ## Not covered

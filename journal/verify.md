@@ -38,7 +38,7 @@ a large cluster idle, so the concurrency is now a quarter of the deployment's no
 
 ## Without a scan
 
-At the customer's size the scan takes too long to follow each drain. We first looked for a way to list the keys that have changed since the last agreement.
+At the size of the [sizing example](../docs/sizing.md) the scan takes too long to follow each drain. We first looked for a way to list the keys that have changed since the last agreement.
 
 | Option | Result |
 |---|---|

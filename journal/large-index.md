@@ -41,6 +41,8 @@ the fill's debt, wrote 10 bytes per flushed byte and cost 84 µs a change, about
 
 What remains is the block read for each old key and the rewriting of each level. Keeping values out of the sstables would cut the second and double the first. It was not tried.
 
+A resumed copy of a snapshot writes its remaining rows through the memtables instead of straight into sstables, which takes twice as long or more.
+
 ## Restart
 
 Opening the store takes 1.0 s of CPU, and loads 92 MB of key filters. A control voter with 100,000 buckets and users needed 8.8 s, because it decodes the

@@ -11,11 +11,10 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-const (
-	// methodReadUploadUsage needs release.VersionSettledKeys, as every quota does.
-	methodReadUploadUsage transport.Method = 527
-	uploadUsageRowLimit                    = 2048
-)
+// methodReadUploadUsage needs release.VersionSettledKeys, as every quota does.
+const methodReadUploadUsage transport.Method = 527
+
+const uploadUsageRowLimit = 2048
 
 // SumQuotaUsage returns the usage of cluster by bucket ID, with the open uploads of the buckets that have a quota.
 // rowCount is the number of rows that it read for those. It fails rather than return a partial sum.

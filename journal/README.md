@@ -176,6 +176,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [record-16](bug-record-16.md) | PROMISE | open | `TestForwardedReadOutlastsSlowShipping` (test/simulation) |
 | [record6-01-late](bug-record6-01-late.md) | PROMISE | open | `TestBucketChangeIsAcknowledgedWithinItsEpoch` (test/simulation) |
 | [sdk-01-large-upload](bug-sdk-01-large-upload.md) | PROMISE | open | `TestRefusedLargeUploadIsRepeated` (internal/deploy) |
+| [ci-21](bug-ci-21.md) | PROMISE | fixed | `TestSeededFaults` (test/simulation), with `go tool replay -repeat` |
 | [open10-06](bug-open10-06.md) | PROMISE | fixed | `TestFinalVersionsOfEveryKeyAreListedThroughAllNodes` (internal/tools/workload), `TestSecondFailureNeedsTwoPartlyDrainedBacklogs` (internal/tools/bench) |
 | [open10-02](bug-open10-02.md) | SECURITY | fixed | `TestVersionRemovalDoesNotRevealWhichKeysTheSourceHas` (test/migration) |
 | [open10-04](bug-open10-04.md) | PROMISE | fixed | `TestFullDiskDuringARotationIsNoErrorOfTheMasterKey` (internal/maintenance/encryption) |

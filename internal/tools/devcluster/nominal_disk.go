@@ -2,7 +2,7 @@ package devcluster
 
 import "github.com/cockroachdb/pebble/v2/vfs"
 
-// NominalDisksVariable, set to 1, gives the server and witness commands a NominalFS too. It is off by default, because the nodes then ignore
+// NominalDisksVariable gives the server and witness commands a NominalFS too, if it is 1. It is off by default, because the nodes then ignore
 // their reserves until a disk is about to fill. Set it only for a trial or a test on a disk that other programs use (journal/bug-ci-19.md).
 const NominalDisksVariable = "EPOCHSTORE_NOMINAL_DISKS"
 

@@ -51,3 +51,6 @@ synctest.Test(t, func(*testing.T) {
 | `-race -cpu 1` | All pass. A planted race in a bubble is still reported |
 
 [Issue 78156 of Go](https://github.com/golang/go/issues/78156) reports a failed check under `testing/synctest` too.
+
+One of the runs that crashed also failed `TestLargeBodiesTakeThePackedRouteOnAnAmpleLink/videos`, on an uncommitted tree: no pack was built. That has not recurred, and its cause is unknown.
+The test passed 150 ordinary runs, 120 schedules, and 75 runs with the race detector, 27 of them at commit 45088052. Those 75 built 6 to 8 packs each, so the test has no narrow margin.

@@ -54,3 +54,14 @@ synctest.Test(t, func(*testing.T) {
 
 One of the runs that crashed also failed `TestLargeBodiesTakeThePackedRouteOnAnAmpleLink/videos`, on an uncommitted tree: no pack was built. That has not recurred, and its cause is unknown.
 The test passed 150 ordinary runs, 120 schedules, and 75 runs with the race detector, 27 of them at commit 45088052. Those 75 built 6 to 8 packs each, so the test has no narrow margin.
+
+## The length of a run
+
+At commit d468c6b a run took 944 s on 32 cores with warm caches: 462 s of simulation and then 211 s of defects, beside 508 s of tests on real processes, and 271 s of the step `test`.
+
+| Option | Result |
+|---|---|
+| Make a seed cheaper | Not built. Three seeds took 8 to 13 s of CPU time each on a busy machine. The profile is flat: the largest entry, clearing memory, has 9% |
+| Run `test` beside the simulation | Not built. It would add load to tests that depend on real time |
+| Run the defects first, and the simulation last | Chosen. The simulation can use every core that the other list releases. The gain was not measured on an idle machine |
+| Run the three largest client tests one at a time | Chosen for the disk: the peak of `interop` fell from 20 to 15 GB. They still end before OpenTofu's test, whose provider sleeps for 55 s |

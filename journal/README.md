@@ -43,7 +43,7 @@ time, so its names and figures may be out of date. The [manual](../README.md#doc
 
 | Entry | Subject |
 |---|---|
-| [where-the-time-goes](where-the-time-goes.md) | The phases of a failback at full size, beside the hardware's limit |
+| [where-the-time-goes](where-the-time-goes.md) | The phases of a failback on separate machines, beside the hardware's limit |
 | [scheduler](scheduler.md) | One scheduler for all background work |
 | [untuned-loads](untuned-loads.md) | Credits that cover a disk's writeback, and pieces on the link |
 | [drain-rate](drain-rate.md) | What limited the drain, found by switching settings during a run |

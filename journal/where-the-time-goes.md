@@ -66,3 +66,72 @@ The baseline's p99 is no healthy one: a receiver had half of its time stolen, an
 2. The last tenth takes 8 s. A shard's three replicas are on adjacent nodes, so it cannot avoid three noisy neighbours.
 3. The restart and the corrections take the first 4 s, in which few bodies move. [Shipping bodies beside them](two-way-link.md) delayed pulls and deletes.
 4. Write p99 doubles. It is 300 to 350 ms in seconds 1 to 3, and 105 to 180 ms until second 14. [Plain TCP at the drain's rate](write-tail.md) alone doubles an echo's p99 on these machines.
+
+## The final runs
+
+Questions that one machine cannot answer: does the drain's gain over e19a6ed hold with a slow sender and receiver, and on a capped link? Does a power loss during a drain lose anything?
+What do a large store, versions, encryption and a feed cost on separate disks? Does packing keep up for minutes? And do three runs at full scale agree?
+
+[The manual](../docs/performance-separate-machines.md) has each run's figures. The slices ran d468c6bf, two at a time and in step, for 149 core-hours.
+
+### On the slice
+
+**The drain's gain holds with a slow sender and receiver:** a median of 15.4 s against 50.2 s. The slow nodes' cost does not show through the noise, since a run without them took 14.7 s.
+Part of the gain belongs to the routing, which the benchmark of e19a6ed lacks: its slow receiver raised the baseline's write p99 to 112 to 356 ms. Its worst run also had the most steal.
+
+The limit is 4 to 4.5 s: 1.48 GB of fragments into each receiver at 406 to 464 MB/s, and the restart. So the drain takes 3.5 to 4.5 times the limit. In the run without slow nodes:
+
+1. Receivers took in 126 MB/s, and computed for 46% of the time, with 22% stolen. Senders computed for 26%. No resource was full, and the median governor's slowdown was only 1.1.
+2. The last shards had a receiving leader whose governor's slowdown was 2.3. The last tenth took 1 s, so the slice has almost no tail.
+3. Users' writes wait in replication, whose p99 rose from under 33 to under 92 ms. Syncs went from 12 to 24 ms, and applies from 1.5 to 17 ms.
+
+**On a capped link the drain is slower than that of e19a6ed,** in both pairs: 1.34x and 1.47x of the limit, against 1.31x and 1.28x. The wrong guess was that [the corrected window](two-way-link.md) would close the gap.
+
+| | d468c6bf | e19a6ed |
+|---|---|---|
+| Bodies sent in the first 5 s (MB/s) | 3.3, 2.3 | 14.9, 17.1 |
+| From second 10 to 45, of the link's 50 | 39.6, 38.5 | 47.2, 47.9 |
+| In the other direction, with 31 MB/s of uploads | 25.3, 25.2 | 23.1, 24.2 |
+
+Corrections first cost 4 s, and make deletes durable 3 to 4 s earlier. The rest is a link that stays a fifth empty, while users' write p99 is 42 and 52 ms instead of 105 and 133. Every sender moves 7.7 to 8.3 MB/s, and nearly all of its shipments wait for the link's window or behind it, with idle governors. So the window, which bounds the queue, sets the rate.
+Only three of the primary's five nodes sent in the other direction.
+
+**A large versioned store drains in 68 s,** or 3.4 times the large unversioned one, on other machines. The last run of that kind took 24.7 s for 1.5 million changes. Three things differ, and were not separated:
+one receiver had 46% of its time stolen, both clusters evicted held copies throughout, and the new primary's backlog stayed above 130,000 objects. The old primary shipped only 7% in the first 18 s.
+In seconds 3 to 9, 70% of a sender's processor time merged the new primary's writes, and 27% read index blocks that were not cached. Two senders' governors had a mean slowdown of 13 to 15.
+The check was stopped after 170 s, when it had made 4.5 million reads and its counter had stood still for 56 s. That counter leaves out the listings of versions.
+
+**Real sizes for 185 s did not complete.** The disks have 25 GB free of 270 GB, so [the packs' reserve](../docs/disks.md#operate-disks) takes 9.7 GB, which the plan had overlooked. The primary reached it at second 104, and the standby at 175.
+6,321 objects then stayed unshipped, with "the peer still needs the content after receiving it", and the run was stopped without a check. Two findings precede that:
+
+- At second 100 the primary's logs held 7 to 9 GB, or about 60 s of uploads, where the pack age is 20 s. So the run does not show that packing keeps up at this rate.
+- A standby node that was marked slow received a quarter as many fragments as the others, which therefore filled sooner.
+
+A rehearsal of 12 s with a failover had a write p99 of 238 ms, was writable 3.8 s after the kill, and had no violation. One further start failed by an error of the procedure.
+
+### At full scale
+
+Three runs of 6d22842c on one set of machines, and real sizes between the second and the third, took 347 core-hours. A check takes about 190 s, nearly half of it for the last tenth of its reads, which the plan had underestimated. So the last two runs have none.
+
+| | First | Second | Third |
+|---|---|---|---|
+| **Drain, and the limit** | **16.7 s; 4.6 s** | **17.9 s; 4.6 s** | **20.7 s; 4.7 s** |
+| Seconds until half of the shards, 90% and the last had: | | | Not analysed |
+| - elected their leaders | 0.8, 1.0, 1.3 | 0.8, 1.2, 1.6 | |
+| - shipped half | 8.7, 10.5, 13.8 | 8.7, 12.3, 14.2 | |
+| - shipped everything | 13.3, 15.8, 16.8 | 12.8, 15.7, 18.0 | |
+| Write, median and p99, before; during (ms) | 19, 81; 33, 228 | 16, 82; 32, 191 | |
+| The median receiver: cores computing; stolen; disk busy | 47%; 15%; 39% | 46%; 16%; 40% | 44%; 18%; 39% |
+| - received; written (MB/s) | 110; 138 | 99; 128 | 89; 114 |
+| The median sender: cores computing; stolen; sent (MB/s) | 34%; 11%; 108 | 32%; 15%; 97 | 32%; 16%; 89 |
+
+The median fell from 23.0 to 17.9 s, but on other machines, so that is no alternating comparison. The write p99 during the drain is higher than it was, 191 and 228 against 159 ms, from the same baseline. The drain takes 3.9 times the limit. These stand in the way:
+
+1. **The bulk takes 8 s.** From second 5 to 13 it moves 950,000 objects a second, or 168 MB/s into the median receiver: under half of plain TCP's rate. At that rate users' write p99 is already 135 to 713 ms a second, so a faster bulk and the latency gates exclude each other on these machines.
+   The writes wait in replication, whose p99 rises from under 47 and 66 ms to under 183, while that of syncs only doubles to 33.
+2. **The first 5 s move 23% of the objects.** They go to the restart and the corrections.
+3. **The last tenth takes 3 to 5 s.** The last shards had senders with 25 to 45% of their time stolen, or a receiving leader whose governor had a slowdown of 1.6 to 4.6. A shard's replicas are on adjacent nodes, so a move of its leader often reaches another slow machine.
+
+**25,000 writes/s of real sizes overloaded the primary,** although a slice had refused nothing in 12 s at the same rate per node. Its median node computed for 45% of the time and its disk was 26% busy, but writes waited in replication for a median of up to 92 ms and a p99 of up to 1 s.
+The busiest node sent 316 MB/s and the median one 212, where plain TCP carried 139 to 490 into a machine of the other cluster. So the slowest machines' network is the likely limit, which was not proven. With the standby down, and no shipping, refusals fell from 18% to 3% of the uploads.
+Some shards shipped so little that their oldest change was as old as the load. The check had made 2.42 million reads when it was stopped, and its remaining ones advanced at 1,000 a second.

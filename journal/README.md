@@ -101,6 +101,7 @@ time, so its names and figures may be out of date. The [manual](../README.md#doc
 | [photos-beside-the-log](photos-beside-the-log.md) | Whether mid-sized bodies should bypass the log |
 | [write-path](write-path.md) | The CPU time of a write: timer slack, a profile-guided build and huge pages |
 | [photo-traffic](photo-traffic.md) | Bytes sent and written per uploaded byte, shared packing, and what limits large uploads |
+| [soak](soak.md) | The default rate of the soak, and what disturbed its first hour |
 | [appendable-packs](appendable-packs.md) | A prototype that writes photos as stripes instead of through the log |
 | [large-reads](large-reads.md) | CPU per byte of large reads |
 | [erasure](erasure.md) | Erasing deleted objects within a deadline |

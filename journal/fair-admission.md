@@ -41,6 +41,30 @@ So the light user's failures nearly end and its median falls, but listings lose 
 On the busy machine, listings before the change also collapsed twice, to 24% and 0%, against 63% and 57% after it.
 The kind of the remaining failures was not recorded. In earlier runs all were connections that a node closed at its limit of 8,192.
 
+## After the fixes
+
+The last 16 s of 24 were measured, and the light user had a generator process of its own. In one process with the heavy user its median had been 512 to 965 ms, much of it the generator's own queue.
+No quiet machine was available: other work ran on the same cores, most of all in the last three runs of each load. A figure of release 1.2.0 is from the run that followed the one at the same index above it.
+
+| Load | Build | Capacity, requests/s | Goodput | The light user's failures, of 1,600 | Its write p50, ms |
+|---|---|---|---|---|---|
+| Small writes | Fair | 18,802; 12,823; 18,872; 6,488; 17,088; 5,556 | 86, 122, 108, 74, 81, 32% | 0, 3, 0, 0, 3, 0 | 201, 124, 193, 127, 146, 349 |
+| | 1.2.0 | -; 24,626; -; 9,467; 14,504; - | -, 53, -, 58, 95%, - | -, 186, -, 1,082, 752, - | -, 38, -, 837, 482, - |
+| Listings | Fair | 671; 767; 373; 400; 141 | 43, 100, 97, 119, 125% | 0 in each | 118, 219, 181, 140, 249 |
+| | 1.2.0 | 502; -; 478; 513; 196 | 157, -, 0, 25, 0% | 0, -, 355, 382, 855 | 1,007, -, 2,001, 1,309, 3,239 |
+| Photos | Fair | 186 | 95% | 0 | 136 |
+| | 1.2.0 | 190 | 96% | 0 | 186 |
+
+These runs neither confirm nor exclude the earlier loss of goodput. They do show that 1.2.0 collapses under listings when its cores are taken, and that fair admission does not.
+
+A trace of the three gateways, in one run of each of the first two loads, shows why the light user's latency stays high. None of it is a constant to tune, so nothing changed.
+
+- **The windows do not converge.** Under listings, the three stayed near 70, 600 and 2,048 for ten seconds. Each gateway takes its target from its own probes, and the largest window fills the queues of all.
+- **Most gateways are not overloaded.** Under small writes, the waiting requests gathered at one gateway. The other two were overloaded in 15% and 39% of the samples, and otherwise had up to 2,400 requests in flight.
+- **One node left the rotation.** Under listings it got no request and used no CPU for the last 10 s, as a node does that is marked slow. Its status was not recorded.
+
+The next design needs one state of overload and one target for the whole cluster, or a queue for each user at the leaders.
+
 ## What failed
 
 Single runs, in the order of the changes. Each row includes those above.

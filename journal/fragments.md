@@ -97,3 +97,26 @@ Decoding now runs in scheduler slices. On cores with a load average above 100, a
 
 Such a fragment could be neither rebuilt nor copied, so its node could never leave. Giving it up would discard intact blocks that may be the only copy of an unshipped body.
 It is now copied block by block, and each unreadable block gets a wrong checksum.
+
+## Seven losses under load
+
+These are single runs of `scripts/measure-repair` on tmpfs. 2 x 10 nodes in five failure domains, with two pack disks each, share 14 cores with the load generator. The primary has 1.9 GB of fragments and takes
+200 writes a second of [real sizes](../docs/benchmarks.md#traffic). Packs have 16 MiB, and the pack age and the repair delay are 5 s. In a drain run, the loss hits the
+new primary 15 s after the old one restarts. Unless stated, the build is shortly before ff5384f.
+
+Latencies are the p99 of each second in milliseconds, as the median and (the maximum). Each pair is the 10 s before the loss, and the time until full strength.
+
+| Load | Destroyed | Fragments lost | Until full strength | Write p99 | Read p99 |
+|---|---|---|---|---|---|
+| Steady | Disk | 99 MB | 1.8 s | 10 (21), 16 (28) | 8 (18), 16 (17) |
+| Steady | Node | 193 MB | 10.6 s | 13 (34), 26 (537) | 8 (12), 30 (111) |
+| Steady | Node, at 12b64c9 | 197 MB | 12.1 s | 11 (14), 43 (324) | 7 (12), 34 (105) |
+| Steady | Domain | 398 MB | 10.1 s | 11 (72), 20 (406) | 9 (76), 20 (537) |
+| Drain | Disk | 94 MB | 2.9 s | 9 (16), 13 (29) | 7 (14), 8 (23) |
+| Drain | Node | 186 MB | 9.8 s | 9 (13), 11 (251) | 7 (10), 7 (50) |
+| Drain | Domain | 378 MB | 10.3 s | 9 (10), 16 (518) | 7 (11), 15 (510) |
+
+After each run, the clients' checker found no violation and `verify --bodies` read every body of both clusters. No surviving node answered with an error or
+a refusal. The clients have no load balancer, so their requests to destroyed nodes failed.
+
+The time for a node or a domain includes the repair delay, and its latencies include the elections. Nine nodes cannot hold 7 + 3, so those runs encode every pack anew.

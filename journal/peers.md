@@ -131,3 +131,23 @@ for nearly half of the time; the shipped load balancer avoids that hop, but `ben
 | Pooled | 241, 241, 212 | 28.3, 28.7, 32.1 |
 
 The likely cause is that idle buffers count as live heap, which lowers the node's limit on garbage. That was not verified. The other three allocations are Raft entries, which a state machine may retain.
+
+## Phases of one second, and of ten
+
+The manual's first table had phases of about one second, with up to 256 clients, at commit 4153aa2 with f4778dc applied. Cells are requests a second, as the median and the range of three runs, or two where marked †.
+
+| | epochstore, 4 | epochstore, 20 † | MinIO, 1 | MinIO, two sites | SeaweedFS † | SeaweedFS, two sites |
+|---|---|---|---|---|---|---|
+| PUT 4 KiB | 29,100 (28,900-32,600) | 20,100 (18,700-21,500) | 1,480 (1,020-1,780) | 320 (289-366) | 6,440 (5,990-6,890) | 5,510 (4,990-5,580) |
+| GET 4 KiB | 111,000 (105,000-131,000) | 88,700 (80,600-96,900) | 36,000 (30,400-39,400) | 1,790 (1,400-2,260) | 27,700 (25,600-29,900) | 23,200 (20,200-23,800) |
+| PUT 128 KiB | 3,160 (2,600-3,290) | 2,590 (2,320-2,870) | 1,430 (1,060-1,480) | 194 (153-197) | 3,630 (3,400-3,870) | 2,920 (2,890-3,150) |
+| GET 128 KiB | 38,700 (37,600-43,100) | 25,700 (25,100-26,200) | 23,000 (19,400-23,600) | 1,450 (1,340-1,620) | 18,400 (17,000-19,800) | 16,100 (16,100-16,900) |
+| PUT 1 MiB | 343 (329-356) | 368 (342-394) | 754 (725-788) | 151 (149-182) | 668 (644-691) | 533 (495-547) |
+| GET 1 MiB | 6,780 (5,960-7,020) | 4,610 (4,440-4,770) | 5,820 (5,130-6,370) | 1,060 (928-1,140) | 5,530 (5,140-5,920) | 4,550 (4,520-5,040) |
+| PUT 256 MiB, MB/s | 669 (490-678) | 536 (508-563) | 739 (734-828) | 742 (560-823) | 407 (397-417) | 406 (385-420) |
+| GET 256 MiB, MB/s | 1,890 (1,870-2,120) | 1,100 (1,040-1,160) | 2,400 (2,330-2,440) | 1,420 (1,410-1,490) | 2,080 (1,900-2,240) | 1,210 (1,180-1,540) |
+
+The catch-up was 99,300 objects a second against SeaweedFS's 2,980. On tmpfs, one MinIO node took 15,700 PUTs of 4 KiB a second.
+
+With [phases of 10 s](../docs/performance-peers.md), 64 clients and encryption at rest, PUTs of 128 KiB fell from 3,160 to 1,610 a second and those of 1 MiB from 343 to 211. SeaweedFS with two sites fell too, from 2,920 to 2,260 and from 533 to 296.
+In one second a second site can fall behind and the page cache absorbs writes, which would explain part of both. The two builds did not run side by side, so a regression is not excluded.

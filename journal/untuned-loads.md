@@ -51,3 +51,46 @@ development link serves connections in turn and so does not delay receipts. A us
 - **Tombstone collection on the old primary.** After 200,000 deletes and ACL changes, the new primary's backlog rose only from 97 to 132 objects as the last shards ended. The load stops with the drain, so that covers about two seconds.
 - **The tail at 4 KiB.** On tmpfs the `queue` stage had a p99 of 24 ms, and a trace showed the log's `fallocate` taking 24 to 32 ms, which is tmpfs allocating memory. The table therefore uses ext4, where six nodes
   share one disk and the gate is missed too. The trace also showed a garbage collection every 0.3 s with 7 to 15 ms of marking.
+
+## All rows at commit 17fd412
+
+Each row is one run of commit 17fd412. All processes shared 20 vCPUs and one ext4 disk of the [32-vCPU machine](../docs/performance.md). Builds and tests used its other vCPUs
+and the same disk. That makes the figures noisy: an earlier run of nearly the reference load took 5.9 s, with a write p99 of 4.9 ms before and 20 ms during the drain.
+
+The reference is 2 x 3 nodes with `GOMAXPROCS=4`, a link of 40 ms, 600,000 changes, bodies of 4 KiB and 4,500 writes a second, which is 60,000 scaled from 40 nodes to three.
+Latencies are p99s in milliseconds, before and during the drain. Requests that pulled their object have their own column.
+
+| Load | Difference from the reference | Drain | MB/s | Writes | Reads | Pulled | Missed gates |
+|---|---|---|---|---|---|---|---|
+| `reference` | None | 7.3 s | 146 | 7.8, 26 | 3.6, 11 | 67 | write, read, pull |
+| `light` | 300 writes/s | 7.1 s | 152 | 6.7, 22 | 3.2, 8.4 | 62 | write, read, pull |
+| `read-only` | 6,000 reads/s and no writes | 7.6 s | 141 | | 4.4, 15 | 70 | read, pull |
+| `double` | 9,000 writes/s | 8.1 s | 131 | 8.1, 36 | 3.5, 18 | 84 | write, read, pull |
+| `64-bytes` | Bodies of 64 bytes | 4.8 s | 3.46 | 6.0, 12 | 2.5, 5.9 | 64 | write, pull |
+| `link-1ms` | Round trip of 1 ms | 6.6 s | 161 | 5.2, 27 | 2.6, 11 | 47 | write, read, pull |
+| `link-150ms` | Round trip of 150 ms | 10.2 s | 105 | 8.6, 20 | 3.5, 9.9 | 172 | write, read, pull, backlog |
+| `few-cores` | `GOMAXPROCS=1`, 1,500 writes/s, 150,000 changes | 9.4 s | 28.6 | 15, 49 | 11, 34 | 99 | write, read, pull |
+| `many-cores` | `GOMAXPROCS=16` | 6.2 s | 171 | 8.8, 27 | 4.4, 12 | 73 | write, read, pull |
+| `capped-disk` | Each node writes at most 60 MB/s | 26.9 s | 39.4 | 9.7, 84 | 3.6, 6.3 | 124 | write, 50 ms, pull, backlog |
+| `small-index` | 16 MiB of index memory, 600,000 more objects | 16.0 s | 66.5 | 7.6, 30 | 3.1, 13 | 75 | write, read, pull |
+| `packed` | The backlog is in packs | 8.4 s | 127 | 9.5, 57 | 4.1, 23 | 95 | write, read, 50 ms, pull |
+| `five-nodes` | 2 x 5 nodes, `GOMAXPROCS=2`, 3,000 writes/s | 8.5 s | 126 | 6.5, 26 | 3.0, 16 | 70 | write, read, pull |
+| `slow-node` | The same; after 3 s one receiver is starved of CPU | 13.3 s | 80.3 | 14, 115 | 5.3, 82 | 221 | write, read, 50 ms, pull |
+| `photos` | Real sizes, 240 writes/s, 16,000 changes | 6.0 s | 173 | 17, 54 | 8.1, 15 | 83 | write, read, pull |
+| `packed-photos` | The same, in packs | 6.8 s | 148 | 18, 43 | 7.2, 14 | 87 | write, read, pull |
+| `photos-capped-link` | Real sizes, 6,000 changes, a link of 30 MB/s | 13.5 s | 25.9 | 14, 17 | 6.2, 8.4 | 102 | pull |
+| `photos-slow-link` | Real sizes, 32 writes/s, 1,000 changes, 4 MB/s | 24.1 s | 3.62 | 12, 11 | 3.6, 4.4 | 103 | pull |
+| `photos-capped-disk` | Real sizes, 6,000 changes, disks of 60 MB/s | 11.9 s | 36.4 | 32, 113 | 4.4, 7.3 | 103 | write, 50 ms |
+| `two-backlogs` | As `photos-capped-link`; the new primary has as large a backlog | 14.1 s | 26.1 | 26, 295 | 11, 24 | 301 | write, read, 50 ms, pull |
+| `deletes` | Real sizes, 3,000 changes and 200,000 deletes and ACL changes, 30 MB/s | 9.6 s | 21.3 | 13, 23 | 11, 16 | 100 | write, pull |
+| `videos` | Bodies of 8 MB, 9 writes/s, 200 changes, 60 MB/s | 13.9 s | 52.5 | 94, 127 | 29, 25 | | write |
+
+- **Capped links.** Photos and videos drain in 1.11 to 1.16 times their bytes over the link's rate, restart included. The cap is for the whole cluster.
+  A pulled photo itself takes time on such a link: 700 KB need 23 ms at 30 MB/s. In `deletes`, the deletes and ACL changes were durable after 4.4 s.
+- **Capped disks.** The cap is one queue for a node's log, index and packs. A drain keeps that queue busy with writes of 512 KiB, and each sync of the log waits behind two to four of them.
+  [Separate pack disks](../docs/disks.md) keep those writes off the log's device.
+- **Packs.** A backlog that has moved to packs drained about 14% fewer bytes a second than one in the log. These rows set `pack_age_seconds = 1`, so users' new bodies were being packed too.
+- **A slow node.** The latencies include the fifth of the requests that the starved node itself received.
+- **Two backlogs.** The row fills the link in both directions, but has no second failover. Most of its tail came from one second, whose cause was not found.
+- **Cores and memory.** `GOMAXPROCS` stands for a node's cores, so `many-cores` has more threads than the machine has vCPUs. The files of `small-index` stayed in the page cache,
+  yet its drain took 2.2 times as long as the reference. It was not profiled.

@@ -73,6 +73,7 @@ These are from one pair of simultaneous runs, with 2 x 7 processes each, on a bu
 | After | 3.3, 7 | 7.9, 44; 22 s | 9.1, 42 |
 
 Another run of the new code, at a load average of 200, had medians of 5.5 and 6.8 ms, but p99s of 68 and 925.
+Two runs of release 1.2.0, alternating with [later ones](../docs/performance-storage.md#on-a-disk-that-the-log-shares), had medians of 56 and 53 ms during the removal, and of 139 and 87 during the repair.
 
 **The exclusion of late followers stays as it is.** The recorded acknowledgements were replayed under other rules:
 

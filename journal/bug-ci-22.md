@@ -16,5 +16,6 @@ go test -exec 'go tool replay -schedule 20' ./test/simulation -run TestSeededPow
 Node a0 stays down. a1 and a2 start, and the control leader b0 crashes 50 ms after a2's start. The other nodes of b follow within 0.6 s.
 a1, a2 and the witness have five of the nine votes, but no leader is elected for a minute. With schedule 22, `shard resume` fails with "the control group has no reachable leader".
 
-**Cause.** Not established. Probably a2 had not been confirmed when b failed, and so does not vote, which leaves four votes. The runs end before the history check,
+**Cause.** Not established. Probably a2 had not been confirmed when b failed, and so does not vote, which leaves four votes. That would be the [two-fault limit](../docs/replicas.md#the-two-fault-limit).
+The runs end before the history check,
 and do not try the remedy above.

@@ -71,6 +71,7 @@ func TestImportRefusesABucketWithTombstones(t *testing.T) {
 	for _, bucket := range []string{f.bucket, "purged", "versioned"} {
 		f.requireError(startImportInto(bucket), "has tombstones")
 	}
+	f.requireError(startImportInto("unused"), "cluster b must answer")
 
 	f.BootCluster(clusterB)
 	f.WaitUntil("the import into an unused bucket opens", func() bool { return startImportInto("unused") == nil })

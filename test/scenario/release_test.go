@@ -23,7 +23,9 @@ func TestDemoRunsFromArchiveAndFromClone(t *testing.T) {
 	t.Log(s.runLine(`cd "$D/archive"; GOMAXPROCS=4 ./epochstore demo`))
 
 	t.Log(s.runLine(`git clone --quiet "file://$(cd ../.. && pwd)" "$D/clone"
-		GOBIN="$D/installed" go -C "$D/clone" install ./cmd/epochstore
+		cd "$D/clone"
+		GOMAXPROCS=4 go run ./cmd/epochstore demo`))
+	t.Log(s.runLine(`GOBIN="$D/installed" go -C "$D/clone" install ./cmd/epochstore
 		rm -rf "$D/clone"
 		cd "$D/installed"
 		GOMAXPROCS=4 ./epochstore demo`))

@@ -260,3 +260,24 @@ Two runs on a slice at 58292ec, with a capped link. A power loss drops the unsyn
 |---|---|---|---|---|
 | `bench failback`, 1 million changes | During the drain, two nodes of the new primary lost power in turn, and then all five | 3,129,061 | 1,383,562 | 0 |
 | `bench steady --event external` | The clocks of `a` were 30 s ahead. Two failovers with the link cut left two epochs undrained, and the primary lost power while both drained | 1,437,801 | 525,472 | 0 |
+
+## The large versioned store
+
+Question: the large versioned store drained in 68.2 s at d468c6b, while a rule that has since been fixed evicted held copies, and its check was stopped. How long does it take at 1e747f9, and does its history check pass?
+It needs a slice, because ten nodes with 24 million records each do not fit on one machine's disk. A small versioned store on a second slice gives the ratio.
+
+| Store | Commit | Slice | Drain | 50%, 90%, 99% drained | Steal of the senders | Steal of the receivers | TCP | Check |
+|---|---|---|---|---|---|---|---|---|
+| Large | d468c6b | Earlier machines | 68.2 s | | | 10%, 46% | 442 | Stopped after 170 s |
+| Large | 1e747f9 | 1 | 47.9 s | 19.7, 36.5, 46.9 s | 2%, 11% | 2%, 9% | 509 | 0 violations in 8,089,909 requests |
+| Small | 1e747f9 | 2 | 37.2 s | 16.3, 34.0, 36.8 s | 11%, 55% | 11%, 22% | 393 | 0 violations in 7,897,869 requests |
+| Large | 1e747f9 | 2 | 54.9 s | | 2%, 13% | 14%, 18% | 465 | Stopped after about 120 s |
+
+Steal is for the median and the worst machine. The first run peaked at 1.66 GB a node. No run of 1e747f9 evicted a held copy, with 13 GB or more free on the first slice.
+The machines differ from those of the first run, so these runs do not show how much of the gain is due to the fix.
+
+The check passes. It compared 2,865,507 versions of 1,896,698 keys on both clusters, and `verify` found no difference among 42,865,507 objects.
+It took 541 s, where five minutes were expected, and `verify` 77 s more. About 480 s of that list the versions of each written key, while the progress counter does not advance. The last run's check was stopped because it could not end in the time left.
+
+Versioning costs more than the store's size: the small versioned store took 2.5 times the 14.7 s of an unversioned one on other machines. Its deletes and ACL changes were durable after 22.7 s, and the large store's after 14.0 s, against a target of 5 s. The cause was not examined.
+The checked large run missed the four latency gates, and that of the new primary's peak backlog with 157,875 objects against 155,115. The three runs used 46 core-hours.

@@ -96,7 +96,7 @@ The limit is 4 to 4.5 s: 1.48 GB of fragments into each receiver at 406 to 464 M
 Corrections first cost 4 s, and make deletes durable 3 to 4 s earlier. The rest is a link that stays a fifth empty, while users' write p99 is 42 and 52 ms instead of 105 and 133. Every sender moves 7.7 to 8.3 MB/s, and nearly all of its shipments wait for the link's window or behind it, with idle governors. So the window, which bounds the queue, sets the rate.
 Only three of the primary's five nodes sent in the other direction.
 
-**A large versioned store drains in 68 s,** or 3.4 times the large unversioned one, on other machines. The last run of that kind took 24.7 s for 1.5 million changes. Three things differ, and were not separated:
+**A large versioned store drained in 68 s** ([later runs](separate-machines.md#the-large-versioned-store) took 48 and 55 s), or 3.4 times the large unversioned one, on other machines. The last run of that kind took 24.7 s for 1.5 million changes. Three things differ, and were not separated:
 one receiver had 46% of its time stolen, both clusters evicted held copies throughout, and the new primary's backlog stayed above 130,000 objects. The old primary shipped only 7% in the first 18 s.
 In seconds 3 to 9, 70% of a sender's processor time merged the new primary's writes, and 27% read index blocks that were not cached. Two senders' governors had a mean slowdown of 13 to 15.
 The check was stopped after 170 s, when it had made 4.5 million reads and its counter had stood still for 56 s. That counter leaves out the listings of versions.

@@ -160,8 +160,8 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 
 | ID | Class | State | Test |
 |---|---|---|---|
-| [ci-22](bug-ci-22.md) | HANG | open | `TestSeededPowerLossAndReturnOneNodeShort` (test/simulation), with the seed below. No test expects the failure yet |
-| [ci-23](bug-ci-23.md) | HANG | open | `TestSeededProcedures` (test/simulation), with the seed below. No test expects the failure yet |
+| [ci-22](bug-ci-22.md) | HANG | open | `TestControlLeaderIsElectedIfThePrimaryFailsJustAfterAVoterReturns` (test/simulation) |
+| [ci-23](bug-ci-23.md) | HANG | open | `TestControlLeaderIsElectedIfTheWitnessRestartsInAPartitionThatBeganWithTheLossOfACluster` (test/simulation) |
 | [promises-01](bug-promises-01.md) | PROMISE | open | `TestRestoreWithWriteOffLeavesNoUnreadablePackOfRetainedCopies` (test/simulation) |
 | [open10-05](bug-open10-05.md) | PROMISE | open | `TestControlVotersThatRestartTogetherKeepTheRunningLeader` (internal/multiraft) |
 | [failback9-05](bug-failback9-05.md) | PROMISE | open | `TestRemovalUncoversNoVersionBeneathAnUnshippedMarker` (test/keysearch) |

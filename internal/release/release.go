@@ -32,12 +32,14 @@ const (
 	VersionKeyUnits
 	// VersionSettledKeys is the first in which a request on a key that an undrained epoch may change follows other rules than one on a settled key.
 	VersionSettledKeys
+	// VersionRecoveryRules is the first that keeps access restricted and copies usable during a recovery, and bounds the work of a command on one key.
+	VersionRecoveryRules
 )
 
 // The range of cluster versions under which this build proposes commands.
 const (
 	MinClusterVersion = VersionExtensible
-	MaxClusterVersion = VersionSettledKeys
+	MaxClusterVersion = VersionRecoveryRules
 )
 
 // VersionedCommand is a shard or control command that an older release could not apply, or would apply differently.

@@ -46,6 +46,7 @@ type Disk struct {
 	requests  chan checkRequest // To the monitor.
 	probeNow  chan struct{}     // Signals an I/O error to the monitor.
 	lock      io.Closer         // Only the monitor uses it.
+	identity  directoryIdentity // Of the attached directory. Only the monitor uses it.
 
 	retiringIDs *atomic.Pointer[[]topology.DiskID] // Of the Set.
 	attachments *attachmentTable                   // Of the Set.
@@ -64,6 +65,8 @@ type Disk struct {
 	unreported    map[pack.FragmentID]bool // See ListDamaged.
 	corrupt       map[pack.FragmentID]bool
 	undeletable   map[pack.FragmentID]bool // See Delete.
+	// recentFragments holds the latest fragments that were written and not deleted, oldest first.
+	recentFragments []pack.FragmentID
 }
 
 // GetID returns the identity of the disk, or zero if its stamp has not been read.
@@ -129,6 +132,7 @@ func (d *Disk) GetFragmentSize(ctx context.Context, id pack.FragmentID) (size in
 // Delete removes a fragment, if it exists. A power loss may bring it back as an orphan.
 // A file with a damaged inode cannot be removed. It only leaves ListFragments, until the disk is next attached.
 func (d *Disk) Delete(ctx context.Context, id pack.FragmentID) error {
+	d.removeRecentFragment(id)
 	err := d.runOperation(ctx, PieceSize, func() error { return d.removeFragment(id) })
 	if err == nil {
 		d.mutex.Lock()

@@ -81,6 +81,7 @@ type health struct {
 	id                         topology.DiskID
 	failure                    error
 	inventoryGeneration        uint64
+	invalidationCount          uint64
 	totalBytes, availableBytes uint64
 	usableBytes                uint64 // The free space above the floor of the reserve.
 	damageCount                uint64
@@ -145,10 +146,11 @@ func (d *Disk) isRetiring() bool {
 	return ids != nil && slices.Contains(*ids, d.health.id)
 }
 
-// MarkInventoried records that disk id was compared with every pack table of generation. It holds until the disk leaves service.
-func (d *Disk) MarkInventoried(id topology.DiskID, generation uint64) {
+// MarkInventoried records that disk id was compared with every pack table of generation. invalidationCount is
+// the result of GetInvalidationCount before the comparison. The record holds until that number rises.
+func (d *Disk) MarkInventoried(id topology.DiskID, generation, invalidationCount uint64) {
 	d.updateHealth(func(h *health) {
-		if h.id == id {
+		if h.id == id && h.invalidationCount == invalidationCount {
 			h.inventoryGeneration = generation
 		}
 	})
@@ -193,6 +195,7 @@ func (d *Disk) observeError(err error) error {
 // checkRequest asks the monitor to check the disk now.
 type checkRequest struct {
 	mayFormat bool
+	isOpening bool       // The operator may have changed the files, so the disk needs an inventory.
 	result    chan error // Of capacity 1.
 }
 
@@ -216,8 +219,8 @@ func (d *Disk) runMonitor(ctx context.Context) {
 		usage, err := d.checkDirectory(request.mayFormat, needsProbe)
 		reserveBytes, floorBytes := d.options.GetReserveBytes(usage.TotalBytes)
 		d.updateHealth(func(h *health) {
-			if err != nil || h.failure != nil {
-				h.inventoryGeneration = 0
+			if err != nil || h.failure != nil || request.isOpening {
+				h.invalidateInventory()
 			}
 			h.failure = err
 			h.totalBytes, h.availableBytes = usage.TotalBytes, usage.AvailBytes-min(usage.AvailBytes, reserveBytes)
@@ -240,7 +243,7 @@ func (d *Disk) checkDirectory(mayFormat, needsProbe bool) (vfs.DiskUsage, error)
 	if errors.Is(err, errNoStamp) && mayFormat {
 		id, err = d.formatDirectory()
 	}
-	if err == nil && (id != d.GetID() || d.lock == nil) {
+	if err == nil && (id != d.GetID() || d.lock == nil || d.isDirectoryReplaced()) {
 		err = d.attachDirectory(id)
 	}
 	if err == nil && needsProbe {
@@ -253,6 +256,7 @@ func (d *Disk) checkDirectory(mayFormat, needsProbe bool) (vfs.DiskUsage, error)
 		d.unlockDirectory() // An open file would prevent the unmounting of the disk.
 		return vfs.DiskUsage{}, err
 	}
+	d.checkLatestFragment()
 	usage, _ := d.fs.GetDiskUsage(d.directory)
 	return cmp.Or(usage, vfs.DiskUsage{TotalBytes: unknownCapacity, AvailBytes: unknownCapacity}), nil
 }

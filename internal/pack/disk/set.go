@@ -75,11 +75,11 @@ func NewSet(options Options) *Set {
 	return &Set{options: options, monitors: map[*Disk]monitor{}, attachments: attachmentTable{owners: map[topology.DiskID]*Disk{}}}
 }
 
-// Open adds the disk in directory, unless the set has it, and returns why it is out of service. Such
+// Open adds the disk in directory, unless the set has it, invalidates its inventory, and returns why it is out of service. Such
 // a disk stays in the set and enters service when it works. If mayFormat is set, an empty
 // directory becomes a new disk; otherwise it is taken for a mount point without its disk.
 func (s *Set) Open(directory string, mayFormat bool) (*Disk, error) {
-	d, request := s.addDisk(directory), checkRequest{mayFormat, make(chan error, 1)}
+	d, request := s.addDisk(directory), checkRequest{mayFormat: mayFormat, isOpening: true, result: make(chan error, 1)}
 	timeout, err := time.After(responseTimeout), errOpening
 	select {
 	case d.requests <- request:

@@ -90,6 +90,7 @@ func (d *Disk) claimDirectory(id topology.DiskID) error {
 
 // attachDirectory locks a directory whose stamp names id, and discards its incomplete files.
 func (d *Disk) attachDirectory(id topology.DiskID) (err error) {
+	d.updateHealth((*health).invalidateInventory)
 	d.unlockDirectory()
 	if err := d.attachments.acquireID(id, d); err != nil {
 		return err
@@ -104,11 +105,14 @@ func (d *Disk) attachDirectory(id topology.DiskID) (err error) {
 	if err := errors.Join(err, d.fs.RemoveAll(d.fs.PathJoin(d.directory, incomingDirectory)), d.createSubdirectories()); err != nil {
 		return err
 	}
+	if d.identity, err = d.readIdentity(); err != nil {
+		return err
+	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.corrupt, d.undeletable = corrupt, map[pack.FragmentID]bool{}
 	if d.health.id != id {
-		d.health.id, d.health.inventoryGeneration, d.health.scrub = id, 0, ScrubState{}
+		d.health.id, d.health.scrub, d.recentFragments = id, ScrubState{}, nil
 		d.unreported, d.unsettled = map[pack.FragmentID]bool{}, map[pack.FragmentID]bool{}
 	}
 	return nil

@@ -43,6 +43,7 @@ func (d *Disk) Write(ctx context.Context, id pack.FragmentID, size int64, receiv
 		return errors.Join(err, ignoreNotExist(d.fs.Remove(path)))
 	}
 	d.AddUnsettled(id)
+	d.addRecentFragment(id)
 	return nil
 }
 

@@ -69,12 +69,35 @@ func (s *Service) repeatTask(ctx context.Context, interval time.Duration, run fu
 // settleFragments follows each new fragment until it is placed or deleted.
 func (c collector) settleFragments(ctx context.Context) (failures error) {
 	for shard, ids := range groupByShard(c.disk.TakeUnsettled()) {
-		if _, err := c.deleteOrphans(ctx, shard, ids); err != nil {
+		_, err := c.deleteOrphans(ctx, shard, ids)
+		if err == nil {
+			err = c.reportAbsentFragments(ctx, shard, ids)
+		}
+		if err != nil {
 			c.disk.AddUnsettled(ids...)
 			failures = errors.Join(failures, err)
 		}
 	}
 	return failures
+}
+
+// reportAbsentFragments covers a fragment that was written before a copy replaced the disk, and placed after the
+// copy's inventory. The shard ignores those of ids that it does not place on the disk.
+func (c collector) reportAbsentFragments(ctx context.Context, shard topology.ShardID, ids []pack.FragmentID) error {
+	var absent []pack.FragmentID
+	for _, id := range ids {
+		size, err := c.disk.GetFragmentSize(ctx, id)
+		if err != nil {
+			return err
+		}
+		if size == 0 {
+			absent = append(absent, id)
+		}
+	}
+	if err := c.disk.CheckAttached(c.id); err != nil {
+		return err
+	}
+	return c.markDamaged(ctx, shard, absent)
 }
 
 func groupByShard(ids []pack.FragmentID) map[topology.ShardID][]pack.FragmentID {

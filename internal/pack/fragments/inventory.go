@@ -14,7 +14,7 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-// A disk takes an inventory when it enters service and after every restore. It then pauses for
+// A disk takes an inventory when it enters service, when its files may have been replaced, and after every restore. It then pauses for
 // inventoryPauseFactor times the duration of the last one, within these bounds, less a random part of up to half.
 const (
 	inventoryPauseFactor = 1000
@@ -45,12 +45,13 @@ func (s *Service) TakeInventory(ctx context.Context, id topology.DiskID, shards 
 
 func (c collector) newInventoryTask() func(context.Context) error {
 	var remaining []topology.ShardID
-	var generation uint64
+	var generation, invalidationCount uint64
 	var dueAt time.Time
 	return func(ctx context.Context) error {
-		isDue := len(remaining) == 0 && (time.Until(dueAt) <= 0 || c.disk.GetStatus().InventoryGeneration == 0)
-		if current := c.getCluster().GetPackTableGeneration(); isDue || current != generation {
-			remaining, generation = c.listShards(), current
+		isDue := len(remaining) == 0 && time.Until(dueAt) <= 0
+		currentGeneration, currentCount := c.getCluster().GetPackTableGeneration(), c.disk.GetInvalidationCount()
+		if isDue || currentGeneration != generation || currentCount != invalidationCount {
+			remaining, generation, invalidationCount = c.listShards(), currentGeneration, currentCount
 		}
 		if len(remaining) == 0 {
 			return nil
@@ -65,7 +66,7 @@ func (c collector) newInventoryTask() func(context.Context) error {
 			pause = min(max(inventoryPauseFactor*time.Since(start), minInventoryPause), maxInventoryPause)
 		}
 		dueAt = time.Now().Add(pause - rand.N(pause/2))
-		c.disk.MarkInventoried(c.id, generation)
+		c.disk.MarkInventoried(c.id, generation, invalidationCount)
 		return nil
 	}
 }

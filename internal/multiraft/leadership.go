@@ -241,7 +241,7 @@ func (r *replica) listTransferTargets() []topology.NodeID {
 		return r.isActive(node) && r.leader.getFollower(node).requestsLeadership
 	})
 	preferred := r.desiredVoters[max(requester, 0):][:1]
-	if !r.canSupplyFollowers(preferred[0]) || (requester < 0 && (r.isNewAfterRestart() || r.isNewAndShipping())) {
+	if !r.canSupplyFollowers(preferred[0]) || (requester < 0 && (r.isNewAfterRestart() || r.isNewAndShipping() || r.isNewControlLeader() || r.isOnProbation(preferred[0]))) {
 		return nil
 	}
 	return preferred

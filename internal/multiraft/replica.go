@@ -66,6 +66,7 @@ type replica struct {
 	absence       receivedAbsence
 	snapshot      snapshotImport
 	salvage       salvage
+	peerStarts    map[topology.NodeID]peerStart
 }
 
 // openReplica loads a replica's state machine. The Raft loop must then start it.
@@ -92,7 +93,7 @@ func openReplica(host *Host, id GroupID, stored *storedReplica) (*replica, error
 	}
 	r.confirmation.followsGracefulStop = stored.state.hasStoppedGracefully && !stored.state.isDamaged
 	r.confirmation.lastChangeIndexAtOpen = r.log.findLastMembershipChange(r.hardState.Commit)
-	r.applier = newApplier(r)
+	r.applier, r.peerStarts = newApplier(r), map[topology.NodeID]peerStart{}
 	r.suspendVotes()
 	if r.node, err = raft.NewRawNode(r.newRaftConfig()); err != nil {
 		return nil, err

@@ -68,6 +68,7 @@ type Client struct {
 	forwardingHoldCount atomic.Int64
 	clockSample         atomic.Pointer[clockSample]
 	clockReference      atomic.Pointer[clockReference]
+	evidence            atomic.Pointer[receivedEvidence]
 
 	listeners    []func(*control.Configuration) // Guarded by adoptLock.
 	applied      atomic.Pointer[control.Configuration]

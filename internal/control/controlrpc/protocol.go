@@ -61,6 +61,8 @@ type readResponse struct {
 	VoterMarks multiraft.VoterMarks `json:"voter_marks,omitempty"`
 	// NewShards, in a renewal, is MachineState.ListNewShards for the sender's cluster.
 	NewShards []multiraft.GroupID `json:"new_shards,omitempty"`
+	// FailureEvidence is set in the renewal of a control voter. It needs release.VersionRecoveryRules.
+	FailureEvidence *FailureEvidence `json:"failure_evidence,omitempty"`
 }
 
 // exchangeMessage is the request and the response of methodExchange. Each side

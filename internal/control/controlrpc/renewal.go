@@ -74,6 +74,7 @@ func (c *Client) renewLeases(ctx context.Context) {
 		if c.renewalCount.Add(1) == 1 {
 			close(c.onFirstRenewal)
 		}
+		c.recordFailureEvidence(&answer)
 		c.inheritedWatermarks.CompareAndSwap(request.InheritedWatermarks, nil)
 		c.replicas.SetNewShards(answer.response.NewShards) // It precedes ConfirmWatermarks, which admits proposals.
 		if !areWatermarksConfirmed && !answer.response.AreWatermarksWithheld {

@@ -30,6 +30,7 @@ type Server struct {
 	renewals    renewalBatcher
 	broadcaster broadcaster
 	isSeeding   atomic.Bool
+	evidence    atomic.Pointer[publishedEvidence]
 
 	mutex      sync.Mutex
 	reports    map[topology.NodeID]ReceivedReport
@@ -128,6 +129,7 @@ func (s *Server) handleRead(ctx context.Context, from topology.NodeID, request r
 	}
 	if request.Report != nil {
 		response.NewShards = state.ListNewShards(from.GetSite())
+		response.FailureEvidence = s.findFailureEvidence(state.Configuration, group.GetStatus().Term, from)
 	}
 	response.AreWatermarksWithheld = len(state.Configuration.ListAwaitedNodes(from.GetSite())) > 0
 	if request.Watermarks == nil && !response.AreWatermarksWithheld {

@@ -15,7 +15,7 @@ const backlogInterval = 500 * time.Millisecond
 
 // commitBacklogs replicates the reported backlogs if they have changed. A silent shard keeps its last one.
 func (c *Coordinator) commitBacklogs(ctx context.Context, v *view, wallTime time.Time) {
-	if v.now.Sub(v.leaderSince) < reportLifetime {
+	if !v.hasAwaitedReports() {
 		return // A new leader has no reports from the nodes yet.
 	}
 	stored := v.backlogs

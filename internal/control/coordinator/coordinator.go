@@ -2,17 +2,15 @@
 // Raft groups in step with the configuration and, on the control leader, makes
 // the decisions that depend on time and on the health of nodes.
 //
-// The coordinator keeps no state that a new leader needs. Each decision is a
-// function of the configuration and the nodes' latest reports, and becomes a
-// command that the state machine checks again.
+// Each decision is a function of the configuration, the nodes' latest reports and the
+// duration of their failures, which a new leader inherits as controlrpc.FailureEvidence.
+// It becomes a command that the state machine checks again.
 package coordinator
 
 import (
 	"context"
 	"fmt"
 	"log/slog"
-	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -52,7 +50,8 @@ type Coordinator struct {
 	changed     chan struct{} // Closed when observed is replaced.
 	leaderTerm  uint64
 	leaderSince time.Time
-	outageAt    map[topology.Site]time.Time
+	inherited   controlrpc.FailureEvidence // As of leaderSince.
+	failures    failureHistory
 
 	stop       context.CancelFunc
 	goroutines sync.WaitGroup
@@ -63,12 +62,11 @@ type Coordinator struct {
 func Start(options Options) *Coordinator {
 	ctx, stop := context.WithCancel(context.Background())
 	c := &Coordinator{
-		client:   options.Client,
-		server:   controlrpc.NewServer(options.Client, options.Host),
-		logger:   options.Logger,
-		outageAt: map[topology.Site]time.Time{},
-		changed:  make(chan struct{}),
-		stop:     stop,
+		client:  options.Client,
+		server:  controlrpc.NewServer(options.Client, options.Host),
+		logger:  options.Logger,
+		changed: make(chan struct{}),
+		stop:    stop,
 	}
 	c.observeConfiguration(c.client.GetConfiguration())
 	c.client.SubscribeAssignments(func(configuration *control.Configuration) {
@@ -78,7 +76,12 @@ func Start(options Options) *Coordinator {
 	c.client.Start(localReplicas{options.Host, c.sampleDiskUsage(ctx, options.GetDiskUsage)})
 
 	c.goroutines.Go(func() { c.runTransitions(ctx) })
-	c.startPlanner(ctx, new(failureDetector).planRound)
+	detector := new(failureDetector)
+	c.startPlanner(ctx, func(v *view) control.Command {
+		command := detector.planRound(v)
+		c.server.PublishFailureEvidence(v.leaderTerm, collectEvidence(v, detector))
+		return command
+	})
 	targets := rebuildTargets{}
 	c.startPlanner(ctx, func(v *view) control.Command {
 		targets.observeReports(v)
@@ -172,17 +175,14 @@ func (c *Coordinator) getLeaderView() *view {
 	defer c.mutex.Unlock()
 	now := time.Now()
 	if status.Term != c.leaderTerm {
-		c.leaderTerm, c.leaderSince = status.Term, now
+		c.leaderTerm, c.leaderSince, c.inherited = status.Term, now, c.client.GetFailureEvidence()
+		c.failures = newFailureHistory(c.inherited, now)
 	}
 	v := &view{
 		observation: c.observed, now: now, leaderSince: c.leaderSince, controlVoters: status.Voters, controlTargetVoters: status.TargetVoters,
 		wallTime: c.client.ReadDeploymentTime(), reports: c.server.GetReports(), backlogs: control.GetBacklogs(group),
 	}
-	for _, cluster := range topology.Clusters {
-		if !slices.ContainsFunc(v.configuration.ListNodeIDs(cluster), v.isAlive) {
-			c.outageAt[cluster] = now
-		}
-	}
-	v.outageAt = maps.Clone(c.outageAt)
+	c.failures = c.failures.advanceToView(v)
+	v.leaderTerm, v.inherited, v.failureHistory = c.leaderTerm, c.inherited, c.failures
 	return v
 }

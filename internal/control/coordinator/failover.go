@@ -47,7 +47,7 @@ func (d *failureDetector) planRound(v *view) control.Command {
 		return control.BeginEpoch{Cluster: c.GetPrimary().GetPeer(), Reason: control.ReasonAutomatic, ExpectedEpoch: c.Epoch}
 	}
 	// A submission waits for unreachable nodes, which must not delay a failover that is nearly due.
-	if c.Pending != nil || v.now.Sub(v.leaderSince) < reportLifetime || (d.outageRounds > previousRounds && d.outageRounds < outageRoundCount) {
+	if c.Pending != nil || !v.hasAwaitedReports() || (d.outageRounds > previousRounds && d.outageRounds < outageRoundCount) {
 		return nil
 	}
 	for _, site := range topology.Clusters {
@@ -73,6 +73,12 @@ func (d *failureDetector) countSilentRounds(v *view) {
 		*d = failureDetector{leaderSince: v.leaderSince, silentRounds: map[topology.Site][]int{}, slowNodes: slowNodeDetector{}, lateNodes: lateNodeDetector{}}
 		for _, site := range topology.Clusters {
 			d.silentRounds[site] = make([]int, v.configuration.ShardCount)
+			for shard := range d.silentRounds[site] {
+				d.silentRounds[site][shard] = v.inherited.SilentRounds[site][topology.ShardID(shard)]
+			}
+		}
+		if v.inherited.Epoch == v.configuration.Epoch {
+			d.phaseSince, d.standbyRounds, d.outageRounds = v.phaseSince, v.inherited.StandbyRounds, v.inherited.OutageRounds
 		}
 	}
 	for site, counts := range d.silentRounds {
@@ -104,7 +110,7 @@ func (d *failureDetector) isFailoverDue(v *view) bool {
 		d.outageRounds = 0
 	}
 	hasFailed := d.outageRounds >= outageRoundCount || min(d.standbyRounds, slices.Max(d.silentRounds[primary])) >= shardOutageRoundCount
-	return hasFailed && !v.isFailoverHeldDown()
+	return hasFailed && v.hasAwaitedReports() && !v.isFailoverHeldDown()
 }
 
 // isFailoverHeldDown reports whether the primary role is flapping between the clusters.

@@ -19,7 +19,7 @@ const nodesPerMove = 8
 // replica and vote is on a reachable member and the load is even.
 func planMembership(v *view) control.Command {
 	c := v.configuration
-	if c.Pending != nil || v.now.Sub(v.leaderSince) < reportLifetime {
+	if c.Pending != nil || !v.hasAwaitedReports() {
 		return nil // A new leader has no reports from the nodes yet.
 	}
 	if command := planVoters(v); command != nil {

@@ -61,11 +61,12 @@ func getPendingEpoch(configuration *control.Configuration) object.Epoch {
 // view is what the control leader knows at one moment.
 type view struct {
 	observation
-	now         time.Time
-	wallTime    time.Time // On the deployment's clock, like the dates of the epochs.
-	leaderSince time.Time
-	// outageAt is when each cluster last had no live node.
-	outageAt            map[topology.Site]time.Time
+	failureHistory
+	now                 time.Time
+	wallTime            time.Time // On the deployment's clock, like the dates of the epochs.
+	leaderSince         time.Time
+	leaderTerm          uint64
+	inherited           controlrpc.FailureEvidence // Of the leaders before leaderSince.
 	controlVoters       []topology.NodeID
 	controlTargetVoters []topology.NodeID // See multiraft.Status.
 	reports             map[topology.NodeID]controlrpc.ReceivedReport
@@ -79,10 +80,13 @@ func (v *view) isAlive(node topology.NodeID) bool {
 	return found && v.now.Sub(report.ReceivedAt) < reportLifetime
 }
 
-// isLost reports whether this leader has received no report from node for the repair delay.
+// hasAwaitedReports reports whether the term is old enough for the silence of a node to prove anything.
+func (v *view) hasAwaitedReports() bool { return v.now.Sub(v.leaderSince) >= reportLifetime }
+
+// isLost reports whether node has been failing for the repair delay, under this leader and the earlier ones.
 func (v *view) isLost(node topology.NodeID) bool {
-	cutoff := v.now.Add(-v.configuration.Settings.RepairDelay)
-	return v.leaderSince.Before(cutoff) && v.reports[node].ReceivedAt.Before(cutoff)
+	since, isFailing := v.failingSince[node]
+	return isFailing && v.now.Sub(since) > v.configuration.Settings.RepairDelay
 }
 
 // isEvacuating reports whether the replicas and the vote of node belong elsewhere.

@@ -173,6 +173,7 @@ func (g *Gateway) sendWrite(ctx context.Context, bucket Bucket, id topology.Shar
 		}
 	}
 	lease := Lease{Epoch: epoch, Undrained: configuration.HasUndrainedEpoch()}
+	write.HasUndrainedEpoch = lease.Undrained
 	write.IsKeyUnsettled = bucket.isKeyUnsettled(configuration, write.Key.GetObjectKey().Name, epoch)
 	if write.Operation == shard.OperationImport {
 		if err := write.checkImport(configuration); err != nil {

@@ -105,6 +105,8 @@ func convertStatus(status shard.WriteStatus) error {
 		return ErrInvalidPart
 	case shard.StatusKeyUnsettled:
 		return ErrKeyUnsettled
+	case shard.StatusChangesMissing:
+		return errChangesMissing
 	case shard.StatusCustomerKeyMissing:
 		return ErrCustomerKeyMissing
 	case shard.StatusLocked:

@@ -35,7 +35,7 @@ func (write *pendingWrite) convertStatus(status shard.WriteStatus) error {
 // has no evidence that its key is settled. If it is refused for that, it reads the version, which also pulls the key.
 func (g *Gateway) commitAfterSettling(ctx context.Context, bucket Bucket, write *pendingWrite, name string, id object.VersionID) (WriteResult, error) {
 	result, err := g.commitWrite(ctx, bucket, write, nil)
-	if !errors.Is(err, ErrKeyUnsettled) || write.found != nil || write.Lock != nil { // The latter has read already.
+	if !errors.Is(err, ErrKeyUnsettled) || errors.Is(err, errChangesMissing) || write.found != nil || write.Lock != nil { // Those have pulled or read already.
 		return result, err
 	}
 	if bucket.Pulls == nil {

@@ -80,7 +80,7 @@ func (g *Gateway) commitToVersion(ctx context.Context, bucket Bucket, write *pen
 		write.Key, write.Versioning = write.Key.MakeVersionKey(id), shard.VersioningExact
 	}
 	bucket.namesNullVersion = id == object.NullVersionID
-	result, err := g.commitAfterSettling(ctx, bucket, write, name, id)
+	result, err := g.commitAfterPullingMissing(ctx, bucket, write, name, id)
 	if result.Target != nil && errors.Is(err, ErrNoSuchKey) {
 		err = bucket.newMissingError(name, id, *result.Target, 0)
 	}

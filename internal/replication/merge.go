@@ -73,6 +73,7 @@ func (w *worker) decodeMerge(payload []byte) (*shard.Merge, []byte, error) {
 	merge.ReceivedAt = w.readReplacementTime()
 	w.setHoldRule(merge)
 	merge.StoresCeilings = merge.StoresCeilings || w.hasCeilings()
+	merge.TracksKnownChanges = merge.TracksKnownChanges || w.tracksKnownChanges()
 	return merge, data, merge.ValidateUnits()
 }
 
@@ -109,7 +110,7 @@ func (w *worker) mergeOffers(ctx context.Context, received *header, merge *shard
 			return nil, err
 		}
 	}
-	if len(merge.Offers) == 0 && merge.Epoch <= w.Shard.GetEpoch() {
+	if len(merge.Offers) == 0 && len(merge.Ceilings) == 0 && merge.Epoch <= w.Shard.GetEpoch() {
 		return batch.outcomes, nil
 	}
 	if received.UsesPacks && w.packs.isAvailable() && slices.ContainsFunc(batch.bodies, func(body []byte) bool { return len(body) > 0 }) {
@@ -254,7 +255,8 @@ func (w *worker) filterUnit(batch *receivedBatch, offers []shard.Offer, bodies [
 	}
 	start := len(batch.merge.Offers)
 	for index, effect := range effects {
-		offers[index].HasBody = offers[index].HasBody && effect.Changed.Has(object.ContentRegister)
+		// Without its body, an offer that needs lower versions would be answered with a request for that body.
+		offers[index].HasBody = offers[index].HasBody && (effect.Changed.Has(object.ContentRegister) || effect.Outcome.NeedsLowerVersions())
 		batch.keepOffer(unit.Start+index, &offers[index], bodies[unit.Start+index])
 	}
 	unit.Start, unit.End = start, len(batch.merge.Offers)

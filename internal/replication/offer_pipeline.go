@@ -157,7 +157,11 @@ func (w *worker) sendBatch(ctx context.Context, batch *offerBatch, loadSlots <-c
 		close(batch.answered)
 		return nil
 	}
-	payload := w.encodeOffers(&batch.merge, batch.bodies)
+	payload, err := w.encodeOffers(&batch.merge, batch.bodies)
+	if err != nil {
+		<-loadSlots
+		return err
+	}
 	batch.byteCount += int64(len(payload[0]))
 	transfer, err := w.beginBatchTransfer(ctx, batch)
 	if <-loadSlots; err != nil {

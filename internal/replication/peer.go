@@ -86,6 +86,7 @@ func (w *worker) encodeMerge(merge *shard.Merge, bodies ...[]byte) []byte {
 	// Read after the records, the epoch and the revision cover all of them.
 	merge.Epoch, merge.Revision = w.Shard.GetEpoch(), w.Shard.GetRevision()
 	merge.SenderIncarnation, merge.BacklogStarts = uint64(w.identity.SenderIncarnation), w.Shard.ListBacklogStarts()
+	merge.TracksKnownChanges = w.tracksKnownChanges()
 	if merge.HasUnits = w.hasUnits(); !merge.HasUnits {
 		merge.Units = nil
 	}
@@ -102,19 +103,30 @@ func (s *Service) hasCeilings() bool {
 	return s.options.GetConfiguration().ClusterVersion >= release.VersionSettledKeys
 }
 
+// tracksKnownChanges reports whether every node runs release.VersionRecoveryRules.
+func (s *Service) tracksKnownChanges() bool {
+	return s.options.GetConfiguration().ClusterVersion >= release.VersionRecoveryRules
+}
+
 // encodeOffers returns the payload of methodOffer.
-func (w *worker) encodeOffers(merge *shard.Merge, bodies [][]byte) [][]byte {
+func (w *worker) encodeOffers(merge *shard.Merge, bodies [][]byte) ([][]byte, error) {
+	if err := w.Shard.AttachWrittenOffCeilings(merge); err != nil {
+		return nil, err
+	}
 	command := w.encodeMerge(merge)
 	if w.hasCeilings() {
 		command = compressCommand(command)
 	}
-	return append([][]byte{command}, bodies...)
+	return append([][]byte{command}, bodies...), nil
 }
 
 // sendOffers makes r offer records to the peer, and returns the outcome of each. r.payload may hold the result of encodeOffers.
 func (w *worker) sendOffers(ctx context.Context, r request, merge *shard.Merge, bodies [][]byte) ([]shard.Outcome, error) {
 	if r.method = methodOffer; r.payload == nil {
-		r.payload = w.encodeOffers(merge, bodies)
+		var err error
+		if r.payload, err = w.encodeOffers(merge, bodies); err != nil {
+			return nil, err
+		}
 	}
 	reply, err := w.callPeer(ctx, r)
 	if err != nil {

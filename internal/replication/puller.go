@@ -125,7 +125,7 @@ func (w *worker) isPeerAvailable() bool {
 
 // ShouldPull implements shardrpc.Puller.
 func (p *puller) ShouldPull(key object.Key) bool {
-	return (p.keys.contains(key) || p.worker.Shard.MayHavePending()) && p.worker.peers.hasReturned(p.worker.ID)
+	return (p.keys.contains(key) || p.worker.Shard.MayHavePending() || p.worker.Shard.MayAwaitCompleteUnit(key)) && p.worker.peers.hasReturned(p.worker.ID)
 }
 
 // IsSkipped implements shardrpc.Puller. It does not repeat hasReturned, which may have changed since ShouldPull.
@@ -166,7 +166,7 @@ func reportIncomplete() shardrpc.PullResult { return shardrpc.PullIncomplete }
 
 // needsPull reports whether the peer may have records of the object that the shard lacks, or the body for key.
 func (p *puller) needsPull(key object.Key) bool {
-	if p.keys.contains(key) {
+	if p.keys.contains(key) || p.worker.Shard.AwaitsCompleteUnit(key) {
 		return true
 	}
 	pending, _ := p.worker.Shard.FindPending(key) // The request's own lookup reports the error.

@@ -87,6 +87,7 @@ func (w *worker) runRound(ctx context.Context, window *batchWindow) (isCopying b
 		err = w.copyPurgeHistory(ctx)
 	}
 	if copyCommand != nil && err == nil {
+		copyCommand.WritesOffCeilings = w.tracksKnownChanges()
 		isCopying, err = true, w.Commit(ctx, copyCommand)
 	}
 	head, claimed, tail := w.Shard.GetDirtyRange()

@@ -9,7 +9,7 @@ import (
 //msgp:vartuple accessCeiling ceilingLimit awaitedChange
 
 // accessCeiling limits access to an object whose shown version the peer has replaced or removed, while that change waits for a body.
-// It is local to one cluster and changes no merge, so it is never the only copy of a revocation.
+// It changes no merge, so it is never the only copy of a revocation.
 //
 // Invariant: until the awaited changes have merged, a later merge removes no limit that applies to the shown version. So nothing that
 // the peer does after it has replaced a version can make that version more accessible as the current one.
@@ -114,13 +114,15 @@ type AccessCeiling struct {
 	key          object.Key
 	limits       []ceilingLimit
 	isWrittenOff bool
+	// writtenOffLimits are those of the written-off ceiling.
+	writtenOffLimits []ceilingLimit
 }
 
 // mayHaveCeilings also covers a ceiling whose batch is committed and not yet published.
 func (s *Shard) mayHaveCeilings() bool {
 	preceding := s.stateBeforeCeiling.Load()
 	published := s.published.Load()
-	return published.CeilingCount > 0 || published == preceding
+	return published.CeilingCount > 0 || published.KnownChanges.WrittenOffCeilings > 0 || published == preceding
 }
 
 // FindCeiling returns the ceiling for a read of key. A named version has none, because its own metadata merges without another's body.
@@ -134,7 +136,14 @@ func (s *Shard) FindCeiling(key object.Key) (AccessCeiling, error) {
 	if err != nil {
 		return AccessCeiling{}, err
 	}
-	return AccessCeiling{shard: s, key: key, limits: ceiling.Limits, isWrittenOff: ceiling.isWrittenOff(source.state)}, nil
+	found := AccessCeiling{shard: s, key: key, limits: ceiling.Limits, isWrittenOff: ceiling.isWrittenOff(source.state)}
+	if source.state.KnownChanges.WrittenOffCeilings > 0 || source.state == s.stateBeforeCeiling.Load() || source.state != s.published.Load() {
+		if ceiling, err = source.loadWrittenOffCeiling(key.GetObjectKey()); err != nil {
+			return AccessCeiling{}, err
+		}
+		found.writtenOffLimits = ceiling.Limits
+	}
+	return found, nil
 }
 
 // ListLimits returns the limits that restrict record, which may be nil. It uses both c and the present
@@ -145,6 +154,10 @@ func (c *AccessCeiling) ListLimits(record *object.Record) ([]object.AccessLimit,
 }
 
 func (c *AccessCeiling) appendLimits(limits []object.AccessLimit, record *object.Record) []object.AccessLimit {
+	if len(c.writtenOffLimits) > 0 {
+		writtenOff := AccessCeiling{shard: c.shard, key: c.key, limits: c.writtenOffLimits, isWrittenOff: true}
+		limits = writtenOff.appendLimits(limits, record)
+	}
 	for index := range c.limits {
 		limit := &c.limits[index]
 		if record == nil || !limit.appliesTo(c.key, record) {

@@ -15,6 +15,8 @@ import (
 type shownVersions struct {
 	key           object.Key // Of the object.
 	current, null recordRow
+	// incoming holds versions that a late offer with their body can make current, although a higher one is known.
+	incoming []*object.Record
 }
 
 func (s *Shard) loadShownVersions(source cursorSource, key object.Key) (*shownVersions, error) {
@@ -30,6 +32,11 @@ func (s *shownVersions) listLimited(limit ceilingLimit) (records []*object.Recor
 	if limit.appliesTo(s.key, &s.null.Record) {
 		records = append(records, &s.null.Record)
 	}
+	for _, record := range s.incoming {
+		if limit.Until.GetPosition().Compare(record.GetPosition()) > 0 {
+			records = append(records, record)
+		}
+	}
 	return records
 }
 
@@ -39,6 +46,7 @@ func (s *shownVersions) isLimitedBy(limit ceilingLimit) bool { return len(s.list
 type ceilingPlan struct {
 	shard             *Shard
 	senderIncarnation uint64
+	limitsIncoming    bool // See Merge.TracksKnownChanges.
 	offers            []Offer
 	unmerged          []*Offer // The versions and removals that the sender has and this shard will still lack.
 
@@ -60,7 +68,7 @@ func (m *Merge) beginCeiling(s *Shard, source cursorSource, unit Unit, effects [
 		return nil, err
 	}
 	key := unmerged[0].Key.GetObjectKey()
-	p := &ceilingPlan{shard: s, senderIncarnation: m.SenderIncarnation, offers: m.Offers[unit.Start:unit.End], unmerged: unmerged}
+	p := &ceilingPlan{shard: s, senderIncarnation: m.SenderIncarnation, limitsIncoming: m.TracksKnownChanges, offers: m.Offers[unit.Start:unit.End], unmerged: unmerged}
 	if p.before, err = s.loadShownVersions(source, key); err != nil {
 		return nil, err
 	}
@@ -96,6 +104,10 @@ func (p *ceilingPlan) finishCeiling(after *shownVersions) *accessCeiling {
 	p.after = after
 	previous := codec.Encode(p.ceiling)
 	var awaited []*Offer
+	if replacement := p.findIncomingVersions(); replacement != nil {
+		awaited = append(awaited, replacement)
+		p.addLimit(*describeMissingChange(replacement).Limit)
+	}
 	for _, row := range [...]*recordRow{&after.current, &after.null} {
 		if replacement := p.findReplacement(row); replacement != nil {
 			awaited = append(awaited, replacement)
@@ -115,6 +127,28 @@ func (p *ceilingPlan) finishCeiling(after *shownVersions) *accessCeiling {
 	p.ceiling.Limits = slices.DeleteFunc(p.ceiling.Limits, func(limit ceilingLimit) bool { return !after.isLimitedBy(limit) })
 	p.ceiling.boundLimits()
 	return p.ceiling
+}
+
+// findIncomingVersions sets p.after.incoming, and returns the highest unmerged version unless that leaves it empty.
+func (p *ceilingPlan) findIncomingVersions() *Offer {
+	if !p.limitsIncoming || len(p.unmerged) < 2 {
+		return nil
+	}
+	highest := p.unmerged[0]
+	for _, offer := range p.unmerged {
+		if isAbove(&offer.Record, &highest.Record) {
+			highest = offer
+		}
+	}
+	for _, offer := range p.unmerged {
+		if record := &offer.Record; record.HasContent() && isAbove(&highest.Record, record) && isAbove(record, &p.after.current.Record) {
+			p.after.incoming = append(p.after.incoming, record)
+		}
+	}
+	if len(p.after.incoming) == 0 {
+		return nil
+	}
+	return highest
 }
 
 // findReplacement returns the highest unmerged offer after which a read no longer returns the content in row, or nil.
@@ -202,13 +236,18 @@ func (p *ceilingPlan) addLimit(limit ceilingLimit) {
 	if !slices.ContainsFunc(p.after.listLimited(limit), func(record *object.Record) bool { return limit.Access.Restricts(new(record.GetAccess())) }) {
 		return
 	}
-	for index := range p.ceiling.Limits {
-		if known := &p.ceiling.Limits[index]; !known.Access.Restricts(&limit.Access) && !limit.Access.Restricts(&known.Access) {
+	p.ceiling.addLimit(limit)
+}
+
+// addLimit extends an equal limit, or else appends limit.
+func (c *accessCeiling) addLimit(limit ceilingLimit) {
+	for index := range c.Limits {
+		if known := &c.Limits[index]; !known.Access.Restricts(&limit.Access) && !limit.Access.Restricts(&known.Access) {
 			known.extendTo(&limit)
 			return
 		}
 	}
-	p.ceiling.Limits = append(p.ceiling.Limits, limit)
+	c.Limits = append(c.Limits, limit)
 }
 
 // extendTo makes l apply wherever other does.
@@ -262,18 +301,23 @@ func (tx *transaction) storeCeiling(plan *ceilingPlan) error {
 
 // storeOfferCeiling is beginCeiling and storeCeiling for the offer at index, which is the only one of its object and has had outcome.
 func (m *Merge) storeOfferCeiling(tx *transaction, index int, outcome Outcome) error {
-	if outcome.IsSettled() {
+	unit := Unit{Start: index, End: index + 1}
+	if outcome.IsSettled() && !m.mayChangeKnownChanges(&tx.state, unit) {
 		return nil
 	}
-	plan, err := m.beginCeiling(tx.Shard, tx.getCursorSource(), Unit{Start: index, End: index + 1}, []OfferEffect{{Outcome: outcome}})
+	effects := []OfferEffect{{Outcome: outcome}}
+	plan, err := m.beginCeiling(tx.Shard, tx.getCursorSource(), unit, effects)
 	if err != nil {
 		return err
 	}
-	return tx.storeCeiling(plan)
+	return cmp.Or(tx.storeCeiling(plan), m.storeKnownChanges(tx, unit, effects))
 }
 
-// changesCeiling reports whether unit, none of whose effects changes a record, needs a log write for the ceiling of its object.
+// changesCeiling reports whether unit, none of whose effects changes a record, needs a log write for the ceiling or the known changes of its object.
 func (m *Merge) changesCeiling(s *Shard, source cursorSource, unit Unit, effects []OfferEffect) (bool, error) {
+	if isAdded, err := m.addsKnownChanges(s, source, unit, effects); isAdded || err != nil {
+		return isAdded, err
+	}
 	plan, err := m.beginCeiling(s, source, unit, effects)
 	if plan == nil || err != nil {
 		return false, err
@@ -292,16 +336,27 @@ func (s *Shard) EvaluateSingleOffer(merge *Merge, offer *Offer) (effect OfferEff
 		return effect, effect.Changed != 0, err
 	}
 	// The sender has no other version of the object. Most offers of a drain add a key or keep its access, and need no snapshot.
-	if !row.Record.HasContent() {
-		return effect, false, nil
-	}
-	if offered := offer.Record.GetAccess(); !offered.Restricts(new(row.Record.GetAccess())) {
-		if hasCeiling, err := s.hasCeiling(offer.Key); !hasCeiling {
-			return effect, false, err
-		}
+	if mayWrite, err := s.mayStoreRestriction(merge, offer, &row.Record); !mayWrite || err != nil {
+		return effect, false, err
 	}
 	needsWrite, err = s.needsCeilingWrite(merge, offer, effect)
 	return effect, needsWrite, err
+}
+
+// mayStoreRestriction reports false if offer, which lacks its body and would replace local, changes neither a ceiling nor the known changes.
+func (s *Shard) mayStoreRestriction(merge *Merge, offer *Offer, local *object.Record) (bool, error) {
+	if merge.TracksKnownChanges {
+		if hasVersions, err := s.NeedsUnit(offer.Key); hasVersions || hasEditedAccess(&offer.Record) || err != nil {
+			return true, err
+		}
+	}
+	if !local.HasContent() {
+		return false, nil
+	}
+	if offered := offer.Record.GetAccess(); offered.Restricts(new(local.GetAccess())) {
+		return true, nil
+	}
+	return s.hasCeiling(offer.Key)
 }
 
 func (s *Shard) hasCeiling(key object.Key) (bool, error) {
@@ -314,7 +369,7 @@ func (s *Shard) hasCeiling(key object.Key) (bool, error) {
 
 // needsCeilingWrite is changesCeiling for the only offer of its object.
 func (s *Shard) needsCeilingWrite(merge *Merge, offer *Offer, effect OfferEffect) (bool, error) {
-	if !merge.StoresCeilings || effect.Outcome.IsSettled() {
+	if !merge.StoresCeilings || (effect.Outcome.IsSettled() && (offer.Key.IsObject() || s.published.Load().KnownChanges.MissingChanges == 0)) {
 		return false, nil
 	}
 	source, release, err := s.openSnapshot()

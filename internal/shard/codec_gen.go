@@ -5067,8 +5067,8 @@ func (z *MarkDamaged) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *MarkForCopy) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, z.PeerIncarnation)
 	o, err = z.From.MarshalMsg(o)
 	if err != nil {
@@ -5084,6 +5084,7 @@ func (z *MarkForCopy) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.IsLast)
+	o = msgp.AppendBool(o, z.WritesOffCeilings)
 	return
 }
 
@@ -5145,6 +5146,14 @@ func (z *MarkForCopy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.WritesOffCeilings, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WritesOffCeilings")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5163,7 +5172,7 @@ func (z *MarkForCopy) Msgsize() (s int) {
 	for za0001 := range z.Entries {
 		s += z.Entries[za0001].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -5214,8 +5223,8 @@ func (z MarkPackChecked) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Merge) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 19
+	o = append(o, 0xdc, 0x0, 0x13)
 	o = msgp.AppendUint32(o, uint32(z.Epoch))
 	o = msgp.AppendUint64(o, z.Revision)
 	o = msgp.AppendUint64(o, z.SenderIncarnation)
@@ -5251,6 +5260,22 @@ func (z *Merge) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.BacklogStarts[za0003].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "BacklogStarts", za0003)
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.TracksKnownChanges)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Ceilings)))
+	for za0004 := range z.Ceilings {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Ceilings[za0004].Key.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Ceilings", za0004, "Key")
+			return
+		}
+		o, err = z.Ceilings[za0004].Ceiling.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Ceilings", za0004, "Ceiling")
 			return
 		}
 	}
@@ -5477,6 +5502,65 @@ func (z *Merge) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.TracksKnownChanges, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TracksKnownChanges")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ceilings")
+			return
+		}
+		if zb0008 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Ceilings) >= int(zb0008) {
+			z.Ceilings = (z.Ceilings)[:zb0008]
+		} else {
+			z.Ceilings = make([]copiedCeiling, zb0008)
+		}
+		for za0004 := range z.Ceilings {
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ceilings", za0004)
+				return
+			}
+			for zb0009 > 0 {
+				bts, err = z.Ceilings[za0004].Key.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Ceilings", za0004, "Key")
+					return
+				}
+				if zb0009--; zb0009 == 0 {
+					break
+				}
+				bts, err = z.Ceilings[za0004].Ceiling.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Ceilings", za0004, "Ceiling")
+					return
+				}
+				if zb0009--; zb0009 == 0 {
+					break
+				}
+				for ; zb0009 > 0; zb0009-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5502,6 +5586,10 @@ func (z *Merge) Msgsize() (s int) {
 	s += msgp.BoolSize + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.BytesPrefixSize + len(z.Hints) + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0003 := range z.BacklogStarts {
 		s += z.BacklogStarts[za0003].Msgsize()
+	}
+	s += msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0004 := range z.Ceilings {
+		s += 1 + z.Ceilings[za0004].Key.Msgsize() + z.Ceilings[za0004].Ceiling.Msgsize()
 	}
 	return
 }
@@ -8898,8 +8986,8 @@ func (z TrimFeed) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Unit) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendInt(o, z.Start)
 	o = msgp.AppendInt(o, z.End)
 	o, err = z.Floor.MarshalMsg(o)
@@ -8917,6 +9005,7 @@ func (z *Unit) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.OmitsHigherVersions)
 	return
 }
 
@@ -8980,6 +9069,14 @@ func (z *Unit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.OmitsHigherVersions, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OmitsHigherVersions")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9000,6 +9097,7 @@ func (z *Unit) Msgsize() (s int) {
 	} else {
 		s += z.OmittedCurrent.Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 
@@ -9343,8 +9441,8 @@ func (z Versioning) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 25
-	o = append(o, 0xdc, 0x0, 0x19)
+	// array header, size 26
+	o = append(o, 0xdc, 0x0, 0x1a)
 	o, err = z.Request.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Request")
@@ -9441,6 +9539,7 @@ func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.HasUndrainedEpoch)
 	return
 }
 
@@ -9783,6 +9882,14 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasUndrainedEpoch, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasUndrainedEpoch")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9841,6 +9948,7 @@ func (z *Write) Msgsize() (s int) {
 	for za0001 := range z.Imported {
 		s += z.Imported[za0001].Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 
@@ -10402,6 +10510,67 @@ func (z *ceilingLimit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ceilingLimit) Msgsize() (s int) {
 	s = 1 + z.Access.Msgsize() + z.Until.Msgsize() + msgp.BoolSize + z.Version.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *copiedCeiling) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Key.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Key")
+		return
+	}
+	o, err = z.Ceiling.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Ceiling")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *copiedCeiling) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Key.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Ceiling.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ceiling")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *copiedCeiling) Msgsize() (s int) {
+	s = 1 + z.Key.Msgsize() + z.Ceiling.Msgsize()
 	return
 }
 
@@ -11183,6 +11352,96 @@ func (z importFence) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z knownChangeCounts) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendInt64(o, z.OvertakingEdits)
+	o = msgp.AppendInt64(o, z.MissingChanges)
+	o = msgp.AppendInt64(o, z.WrittenOffCeilings)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *knownChangeCounts) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.OvertakingEdits, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OvertakingEdits")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.MissingChanges, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MissingChanges")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.WrittenOffCeilings, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WrittenOffCeilings")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z knownChangeCounts) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z knownChangeKind) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *knownChangeKind) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = knownChangeKind(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z knownChangeKind) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *legacySupersededKey) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -11253,6 +11512,297 @@ func (z *legacySupersededKey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *legacySupersededKey) Msgsize() (s int) {
 	s = 1 + msgp.Uint32Size + z.Key.Msgsize() + msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *missingChange) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Change.Key.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Change", "Key")
+		return
+	}
+	o, err = z.Change.Version.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Change", "Version")
+		return
+	}
+	o, err = z.Position.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Position")
+		return
+	}
+	if z.Limit == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Limit.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Limit")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *missingChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Change")
+			return
+		}
+		for zb0002 > 0 {
+			bts, err = z.Change.Key.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Change", "Key")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			bts, err = z.Change.Version.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Change", "Version")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Position.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Position")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Limit = nil
+		} else {
+			if z.Limit == nil {
+				z.Limit = new(ceilingLimit)
+			}
+			bts, err = z.Limit.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Limit")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *missingChange) Msgsize() (s int) {
+	s = 1 + 1 + z.Change.Key.Msgsize() + z.Change.Version.Msgsize() + z.Position.Msgsize()
+	if z.Limit == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Limit.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *missingChanges) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Changes)))
+	for za0001 := range z.Changes {
+		o, err = z.Changes[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Changes", za0001)
+			return
+		}
+	}
+	o, err = z.Floor.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Floor")
+		return
+	}
+	o, err = z.Through.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Through")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *missingChanges) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Changes")
+			return
+		}
+		if zb0002 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Changes) >= int(zb0002) {
+			z.Changes = (z.Changes)[:zb0002]
+		} else {
+			z.Changes = make([]missingChange, zb0002)
+		}
+		for za0001 := range z.Changes {
+			bts, err = z.Changes[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Changes", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Floor.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Floor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Through.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Through")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *missingChanges) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Changes {
+		s += z.Changes[za0001].Msgsize()
+	}
+	s += z.Floor.Msgsize() + z.Through.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *overtakingEdit) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Record.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Record")
+		return
+	}
+	o = msgp.AppendBool(o, z.IsAdoptable)
+	o = msgp.AppendUint64(o, z.SenderIncarnation)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *overtakingEdit) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Record.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Record")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsAdoptable, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsAdoptable")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SenderIncarnation, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SenderIncarnation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *overtakingEdit) Msgsize() (s int) {
+	s = 1 + z.Record.Msgsize() + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 
@@ -12525,8 +13075,8 @@ func (z *sessionResult) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 34
-	o = append(o, 0xdc, 0x0, 0x22)
+	// array header, size 35
+	o = append(o, 0xdc, 0x0, 0x23)
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Version")
@@ -12651,6 +13201,11 @@ func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Digest.Sum)
 	o = msgp.AppendInt64(o, z.Digest.RecordCount)
 	o = msgp.AppendBytes(o, z.DigestedBelow)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendInt64(o, z.KnownChanges.OvertakingEdits)
+	o = msgp.AppendInt64(o, z.KnownChanges.MissingChanges)
+	o = msgp.AppendInt64(o, z.KnownChanges.WrittenOffCeilings)
 	return
 }
 
@@ -13269,6 +13824,48 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0020 uint32
+		zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KnownChanges")
+			return
+		}
+		for zb0020 > 0 {
+			z.KnownChanges.OvertakingEdits, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "KnownChanges", "OvertakingEdits")
+				return
+			}
+			if zb0020--; zb0020 == 0 {
+				break
+			}
+			z.KnownChanges.MissingChanges, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "KnownChanges", "MissingChanges")
+				return
+			}
+			if zb0020--; zb0020 == 0 {
+				break
+			}
+			z.KnownChanges.WrittenOffCeilings, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "KnownChanges", "WrittenOffCeilings")
+				return
+			}
+			if zb0020--; zb0020 == 0 {
+				break
+			}
+			for ; zb0020 > 0; zb0020-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -13299,7 +13896,7 @@ func (z *state) Msgsize() (s int) {
 	for za0004 := range z.BacklogStarts {
 		s += z.BacklogStarts[za0004].Msgsize()
 	}
-	s += 1 + z.Feed.HighestOffered.Msgsize() + z.Feed.PeerShipped.Msgsize() + 1 + msgp.Uint64Size + msgp.Int64Size + msgp.BytesPrefixSize + len(z.DigestedBelow)
+	s += 1 + z.Feed.HighestOffered.Msgsize() + z.Feed.PeerShipped.Msgsize() + 1 + msgp.Uint64Size + msgp.Int64Size + msgp.BytesPrefixSize + len(z.DigestedBelow) + 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
 	return
 }
 

@@ -22,6 +22,8 @@ type MarkForCopy struct {
 	From            object.Key
 	Entries         []DirtyEntry // Only Key and Size are set.
 	IsLast          bool
+	// WritesOffCeilings gives each marked object that awaits a change of the peer a written-off ceiling.
+	WritesOffCeilings bool
 }
 
 func (m *MarkForCopy) apply(tx *transaction) (any, error) {
@@ -41,6 +43,9 @@ func (m *MarkForCopy) apply(tx *transaction) (any, error) {
 		progress.NextKey = object.Key{Bucket: entry.Key.Bucket, Name: entry.Key.Name + "\x00"}
 	}
 	progress.IsScanning, progress.EndPosition = !m.IsLast, tx.state.Dirty.Tail
+	if err := m.writeOffCeilings(tx, keys); err != nil {
+		return nil, err
+	}
 	// The peer drops a key edit that is collected here, so the copy must carry the effect of each stable one.
 	return nil, tx.settleKeys(keys)
 }

@@ -41,10 +41,16 @@ type Merge struct {
 	IsRestore bool
 	// BacklogStarts is the sender's Shard.ListBacklogStarts. The receiver keeps it only with IsRestore. See transaction.isRemovalHeld.
 	BacklogStarts []object.Version
+	// TracksKnownChanges makes the shard store the edits and versions that it cannot merge yet, and apply the stored edits to a late body.
+	TracksKnownChanges bool
+	Ceilings           []copiedCeiling // See Shard.AttachWrittenOffCeilings.
 }
 
 // GetClusterVersion implements release.VersionedCommand.
 func (m *Merge) GetClusterVersion() release.ClusterVersion {
+	if m.TracksKnownChanges || len(m.Ceilings) > 0 {
+		return release.VersionRecoveryRules
+	}
 	if m.HoldEpoch != 0 || m.StoresCeilings || m.ReceivedAt != 0 {
 		return release.VersionSettledKeys
 	}
@@ -116,6 +122,10 @@ func (m *Merge) evaluateOffer(source view, holdsEpoch bool, row *recordRow, offe
 		row.assumeTombstone(source.state.Stable)
 	}
 	local := &row.Record
+	isOvertaken, err := m.applyOvertakingEdit(source, local, offer)
+	if err != nil {
+		return effect, merged, err
+	}
 	if merged, err = m.mergeRecords(source, row, offer); err != nil {
 		return effect, merged, err
 	}
@@ -160,7 +170,7 @@ func (m *Merge) evaluateOffer(source view, holdsEpoch bool, row *recordRow, offe
 		if !content.IsInline() {
 			hasBytes, err = areBlobsComplete(source.rows, content.Parts)
 		}
-		if !hasBytes {
+		if !hasBytes || isOvertaken {
 			effect = OfferEffect{Outcome: OutcomeNeedContent}
 		}
 	}
@@ -237,7 +247,7 @@ func (m *Merge) apply(tx *transaction) (any, error) {
 			return nil, err
 		}
 	}
-	return outcomes, nil
+	return outcomes, m.storeCopiedCeilings(tx)
 }
 
 // takeOfferedBody returns the inline body of offer, if it has one. It clears a Packed that does not count.

@@ -89,6 +89,9 @@ func (r *recount) loadState(rows rowReader) error {
 	r.addStored(stateKey, "Digest.RecordCount", r.state.Digest.RecordCount)
 	r.addStored(stateKey, "PendingCount", r.state.PendingCount)
 	r.addStored(stateKey, "CeilingCount", r.state.CeilingCount)
+	for kind := range kindWrittenOffCeiling + 1 {
+		r.addStored(stateKey, kind.getCounterName(), *r.state.KnownChanges.selectCount(kind))
+	}
 	r.addStored(stateKey, "DeferredCount", int64(r.state.DeferredCount))
 	r.addStored(prefixSummaryKey, "UnsweptCount", r.state.prefixes.UnsweptCount)
 	for _, retention := range r.state.Retention {
@@ -114,6 +117,8 @@ func (r *recount) countRow(rowKey []byte, row rowstore.Row) (err error) {
 		r.addRecomputed(stateKey, "PendingCount", 1)
 	case prefixCeiling:
 		r.addRecomputed(stateKey, "CeilingCount", 1)
+	case prefixKnownChanges:
+		r.addRecomputed(stateKey, knownChangeKind(rowKey[1]).getCounterName(), 1)
 	case prefixDeferredUrgent, prefixDeferredNormal:
 		r.addRecomputed(stateKey, "DeferredCount", 1)
 	case prefixSweep:

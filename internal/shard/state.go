@@ -69,6 +69,8 @@ type state struct {
 	Digest        Digest
 	DigestedBelow []byte // Digest covers the records below this row key. It is replaced, never modified.
 
+	KnownChanges knownChangeCounts
+
 	prefixes prefixSummary `msg:"-"` // It rarely changes, so it has a row of its own.
 }
 

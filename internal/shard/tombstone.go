@@ -71,7 +71,7 @@ func (c *CollectTombstones) apply(tx *transaction) (any, error) {
 		if c.mustWaitFor(state, &entry, row) {
 			break
 		}
-		if err := tx.collectCeiling(entry.Key); err != nil { // The tombstone may be its only evidence that a change has merged.
+		if err := cmp.Or(tx.collectCeiling(entry.Key), tx.collectKnownChanges(entry.Key)); err != nil { // The tombstone may be its only evidence that a change has merged.
 			return nil, err
 		}
 		if !c.isDateAhead(state, &row.Record) && !c.keepForImport(tx, row) {

@@ -413,7 +413,7 @@ func (m *Merge) mergeUnit(tx *transaction, unit Unit, outcomes []Outcome) error 
 	if err := tx.recordRemovedCurrent(removed); err != nil {
 		return err
 	}
-	return tx.storeCeiling(ceiling)
+	return cmp.Or(tx.storeCeiling(ceiling), m.storeKnownChanges(tx, unit, effects))
 }
 
 // recordSummaryBefore sets keyChanges.summaryBefore, if a settlement of the object key will follow.

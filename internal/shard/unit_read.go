@@ -25,6 +25,8 @@ type Unit struct {
 	OmitsEdits bool // The sender may have further key edits.
 	// OmittedCurrent is the sender's current version, without its parts and headers, if the unit omits it as later content. It never merges.
 	OmittedCurrent *Offer
+	// OmitsHigherVersions says that the unit continues beneath the Floor of a previous one.
+	OmitsHigherVersions bool
 }
 
 // IsComplete reports whether no limit has cut the unit short.
@@ -105,7 +107,9 @@ func (u *UnitSource) AppendUnit(merge *Merge, query UnitQuery) error {
 	}
 	start := len(merge.Offers)
 	merge.Offers = append(merge.Offers, r.offers...)
-	merge.Units = append(merge.Units, Unit{Start: start, End: len(merge.Offers), Floor: floor, OmitsEdits: lastEdit != object.Key{}, OmittedCurrent: omitted})
+	merge.Units = append(merge.Units, Unit{
+		Start: start, End: len(merge.Offers), Floor: floor, OmitsEdits: lastEdit != object.Key{}, OmittedCurrent: omitted, OmitsHigherVersions: query.Below != object.Key{},
+	})
 	return nil
 }
 

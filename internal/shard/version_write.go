@@ -62,6 +62,9 @@ func (w *Write) changeVersion(tx *transaction, result *WriteResult) (status Writ
 		if status, err := w.checkNullRemoval(tx, row); err != nil || status != StatusApplied {
 			return status, err
 		}
+		if status, err := w.checkUncoveredVersion(tx, row, result); err != nil || status != StatusApplied {
+			return status, err
+		}
 		return w.replaceContent(tx, row, &row.Record, 0, result)
 	}
 	return w.addVersion(tx, row.Record, result)

@@ -78,6 +78,8 @@ type Write struct {
 	Lock        *LockRequest // Nil unless the bucket has object lock.
 	// Imported holds the versions of an OperationImport, oldest first, each with its Content.Flags and Headers.ModifiedAt.
 	Imported []object.Record
+	// HasUndrainedEpoch says that the other cluster may still ship changes of an earlier epoch. It counts from release.VersionRecoveryRules.
+	HasUndrainedEpoch bool
 
 	leaderClock object.ClockReading `msg:"-"` // See SetLeaderClock.
 }
@@ -139,6 +141,7 @@ const (
 	StatusStateReplaced      // The drain has just replaced what Restated describes.
 	StatusLocked             // A retention or a legal hold forbids the write.
 	StatusCustomerKeyMissing // An edit of the headers found an object.Envelope that the gateway has not seen.
+	StatusChangesMissing     // A removal would uncover a version that an unmerged change may have outdated.
 )
 
 // WriteResult is the result of a Write.

@@ -93,12 +93,12 @@ func (e *execution) checkAccess(site topology.Site) {
 		return
 	}
 	current, permitted := e.readAccess(site)
-	if current.body == 0 || e.reachedCuts == nil {
+	if e.checkExposure(site, permitted); current.body == 0 || e.reachedCuts == nil {
 		return
 	}
 	e.logTrace("    %s permits %b of %b", site, permitted, current.getAccess())
-	// As for propertyAtomicity, a removal on this cluster can uncover any version that it has.
-	hasRemovedVersion := slices.ContainsFunc(e.writes, func(w *committedWrite) bool { return w.site == site && w.removesVersion() })
+	// As for propertyAtomicity, an earlier cluster version lets a removal uncover any version that the cluster has.
+	hasRemovedVersion := e.allowsUncovering && slices.ContainsFunc(e.writes, func(w *committedWrite) bool { return w.site == site && w.removesVersion() })
 	if excess := permitted &^ e.computeLegitimateAccess(current, permitted); excess != 0 && !hasRemovedVersion {
 		e.reportViolation(propertyAccess, "cluster %s permits the access %b to its current version %v", site, excess, current)
 	}

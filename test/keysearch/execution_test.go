@@ -57,6 +57,9 @@ func (d *deployment) startExecution(setup history, isTracing bool) *execution {
 	}
 	e.drainBacklogs()
 	e.beginChecks()
+	e.allowsUncovering = d.control.configuration.Load().ClusterVersion < release.VersionRecoveryRules
+	e.exposures = [len(e.exposures)]exposure{}
+	e.link.setCut(0)
 	e.isolated, e.firstDelivered = d.control.configuration.Load(), nil
 	return e
 }
@@ -172,6 +175,12 @@ func (e *execution) recoverSettings() {
 	}
 }
 
+// recordCut is checker.recordCut, and dates the messages that follow.
+func (e *execution) recordCut() {
+	e.checker.recordCut()
+	e.link.setCut(len(e.cuts) - 1)
+}
+
 func (e *execution) sendOffers(duration time.Duration) {
 	e.recordCut()
 	e.advanceTime(duration)
@@ -196,6 +205,7 @@ func (e *execution) deliverMessage(delivered *message) {
 	e.logTrace("  a message from %s arrives", delivered.sender)
 	e.recordCut() // The reply can make the sender read again.
 	e.firstDelivered = cmp.Or(e.firstDelivered, delivered)
+	e.recordOffer(delivered)
 	e.link.deliverMessage(delivered)
 	e.observeCluster(delivered.sender.GetPeer())
 }
@@ -237,6 +247,7 @@ func (e *execution) sendRequest(user string, request *s3client.Request, id objec
 			break
 		}
 		e.observeCluster(primary)
+		e.exposures[primary].hasMessage = true
 		e.link.deliverMessage(pulls[0])
 	}
 	require.NoError(e.t, <-done)

@@ -19,12 +19,21 @@ const firstReplicationMethod, lastReplicationMethod transport.Method = 400, 499
 type link struct {
 	mutex sync.Mutex
 	held  []*message
+	cut   int // The index of the checker's latest cut.
 }
 
 type message struct {
 	sender  topology.Site
 	records []byte // The payload from the first occurrence of keyName on.
+	method  transport.Method
+	cut     int // link.cut when it was sent.
 	forward func()
+}
+
+func (l *link) setCut(cut int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.cut = cut
 }
 
 // interceptRequests passes the requests that proxy receives in the name of receiver through the link.
@@ -47,7 +56,7 @@ func (l *link) interceptRequests(proxy, receiver *transport.Transport) {
 			}
 			l.mutex.Lock()
 			defer l.mutex.Unlock()
-			l.held = append(l.held, &message{sender: request.From.GetSite(), records: records, forward: forward})
+			l.held = append(l.held, &message{sender: request.From.GetSite(), records: records, method: method, cut: l.cut, forward: forward})
 		})
 	}
 }

@@ -93,6 +93,7 @@ type committedWrite struct {
 
 	epoch                           object.Epoch
 	mayHaveVersions, mayBeUnsettled bool
+	hasUndrainedEpoch               bool
 	derivesTarget                   bool // It is an edit in a strict, versioned bucket.
 	wasShippedInEpoch               bool // A complete drain has followed it within its epoch.
 	// reset is the self-copy that made a shared object private, if this write is that copy, repeats it, or restates the grants that it removed.

@@ -52,9 +52,12 @@ type checker struct {
 	received    map[receipt]bool
 	violation   *violation // The first one.
 	replaced    [topology.ClusterB + 1]replacedGrants
+	exposures   [topology.ClusterB + 1]exposure
 
-	hasSkippedEpoch bool // A forced failover has skipped one, so no pull settles the key.
-	needsLegacyRun  bool // See outcome.
+	// allowsUncovering says that the cluster version refuses no removal for the missing changes beneath it.
+	allowsUncovering bool
+	hasSkippedEpoch  bool // A forced failover has skipped one, so no pull settles the key.
+	needsLegacyRun   bool // See outcome.
 }
 
 // observable is the answer of a cluster to the reads of one version ID.
@@ -140,8 +143,8 @@ func (c *checker) checkCluster(site topology.Site, actual versionList) {
 			c.reportViolation(propertyPrivacy, "cluster %s publishes %v of %v", site, shown, actual)
 		}
 	}
-	// A removal on this cluster can uncover versions whose bodies are in flight. Only a pull can wait for them.
-	hasRemovedVersion := slices.ContainsFunc(c.writes, func(w *committedWrite) bool { return w.site == site && w.removesVersion() })
+	// Before release.VersionRecoveryRules, a removal on this cluster can uncover versions beneath those whose bodies are in flight.
+	hasRemovedVersion := c.allowsUncovering && slices.ContainsFunc(c.writes, func(w *committedWrite) bool { return w.site == site && w.removesVersion() })
 	isExplained := c.advanceCut(observable{site, object.CurrentVersionID}, func(state versionList) bool {
 		current := actual.getVersion(object.CurrentVersionID)
 		for ; hasRemovedVersion && len(state) > 0 && !state[0].isMarker && !c.received[receipt{site, state[0].id, state[0].body}]; state = state[1:] {
@@ -193,6 +196,8 @@ func (c *checker) checkWriteStatus(w *committedWrite, response *s3client.Respons
 	case c.restatesResetOfEndedEpoch(w):
 		c.requirePreconditionFailure(w, response)
 	case err == nil:
+	case w.removesVersion() && !c.allowsUncovering && string(response.FindElement("Code")) == "SlowDown" && c.mayRefuseRemoval(w, canPull):
+		c.needsLegacyRun = true
 	case c.mayRefuse(w, response, canPull):
 		c.needsLegacyRun = c.needsLegacyRun || w.user == guestName || w.removesVersion()
 	case w.user == guestName && response.Header.StatusCode() == http.StatusForbidden:

@@ -184,11 +184,6 @@ func TestGrantOnANullVersionWaitsForTheBodyOfItsReplacement(t *testing.T) {
 		"put-public suspend | collect put-deferred-private to-standby@1 put-deferred-private failover set-public put-deferred-private")
 }
 
-func TestRemovalUncoversNoVersionBeneathAnUnshippedMarker(t *testing.T) {
-	expectViolation(t, "failback9-05", propertyAtomicity,
-		"enable | put-public delete delete delete put-private put-private failover put-private to-primary@3 delete@1 delete@1")
-}
-
 // The oracle describes the design, so this test states the expected tags itself.
 func TestEditWithDateConditionKeepsTagsOfSibling(t *testing.T) {
 	const siblingTagLabel, editTagLabel = 3, 4

@@ -65,6 +65,7 @@ var spaces = []space{
 	{"bound-grantees", []string{"put-guest"}, "put-public+guest bound-set-guest guest-set-public+guest", bounds{3, 2, 2}},
 	{"bound-copies", []string{"enable put-public+guest"}, "copy-private copy-public+guest bound-copy-public dated-copy-public", bounds{2, 1, 2}},
 	{"ceilings", []string{"put-public", "enable put-private", "put-private enable put-public suspend"}, "put-chunked-private put-chunked-public put-deferred-public delete@1 set-private set-public set-public@2 tag tag@2 copy-public", bounds{2, 2, 1}},
+	{"uncoverings", []string{"enable put-public"}, "put-deferred-private put-private delete@1 to-standby@1 to-primary@1", bounds{3, 2, 1}},
 	{"null-removals", []string{"enable put-private suspend"}, "put-deferred-private delete@null copy-public", bounds{4, 3, 1}},
 	{"multipart-copies", []string{"put-public tag", "enable put-public", "put-public suspend"}, "put-private delete set-private tag multipart-copy-private multipart-copy-public", bounds{}},
 	{"resets", []string{"put-public", "enable put-public", "put-public suspend"}, "put-private put-public set-private copy-private document-public", bounds{3, 2, 1}},

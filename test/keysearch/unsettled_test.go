@@ -33,6 +33,7 @@ func (e *execution) describeUnsettledWrite(w *committedWrite) {
 		}
 	}
 	configuration := e.control.configuration.Load()
+	w.hasUndrainedEpoch = configuration.HasUndrainedEpoch()
 	w.epoch, w.mayHaveVersions = configuration.Epoch, w.versioning != "" || configuration.HasUndrainedSkippedEpoch()
 	if configuration.ClusterVersion < release.VersionSettledKeys {
 		w.found.digest = 0 // That version has no rule for a restated digest, so the write omits it.

@@ -88,8 +88,7 @@ func findDependency(write *shard.Write, method transport.Method) *writeDependenc
 		return &writeDependency{Key: write.GetReadKey(), Method: method, IsOnExistence: !isConditional}
 	}
 	if write.Operation == shard.OperationDelete && write.Versioning == shard.VersioningExact {
-		// A removal uncovers another version. It names one that never exists, because it needs no body.
-		return &writeDependency{Key: write.Key.GetObjectKey().MakeVersionKey(object.VersionID{Version: object.HighestVersion}), Method: method}
+		return &writeDependency{Key: shard.MakeRemovalPullKey(write.Key), Method: method} // A removal uncovers another version.
 	}
 	return nil
 }

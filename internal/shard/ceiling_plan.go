@@ -134,12 +134,7 @@ func (p *ceilingPlan) findIncomingVersions() *Offer {
 	if !p.limitsIncoming || len(p.unmerged) < 2 {
 		return nil
 	}
-	highest := p.unmerged[0]
-	for _, offer := range p.unmerged {
-		if isAbove(&offer.Record, &highest.Record) {
-			highest = offer
-		}
-	}
+	highest := findHighestOffer(p.unmerged)
 	for _, offer := range p.unmerged {
 		if record := &offer.Record; record.HasContent() && isAbove(&highest.Record, record) && isAbove(record, &p.after.current.Record) {
 			p.after.incoming = append(p.after.incoming, record)
@@ -147,6 +142,16 @@ func (p *ceilingPlan) findIncomingVersions() *Offer {
 	}
 	if len(p.after.incoming) == 0 {
 		return nil
+	}
+	return highest
+}
+
+// findHighestOffer returns the offer of the highest version. Its record is not visible if none is, and it is nil if offers is empty.
+func findHighestOffer(offers []*Offer) (highest *Offer) {
+	for _, offer := range offers {
+		if highest == nil || isAbove(&offer.Record, &highest.Record) {
+			highest = offer
+		}
 	}
 	return highest
 }

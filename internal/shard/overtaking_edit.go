@@ -1,10 +1,6 @@
 package shard
 
-import (
-	"slices"
-
-	"github.com/epochstore/epochstore/internal/object"
-)
+import "github.com/epochstore/epochstore/internal/object"
 
 //msgp:vartuple overtakingEdit
 
@@ -39,16 +35,18 @@ func hasEditedAccess(record *object.Record) bool {
 
 // planOvertakingEdits returns the rows that change. unmerged holds all that the shard still lacks of unit.
 func (m *Merge) planOvertakingEdits(source view, unit Unit, unmerged []*Offer) (edits []*overtakingEdit, err error) {
+	highest, isPlanned := findHighestOffer(unmerged), map[object.VersionID]bool{} // A unit can offer one record for two dirty entries.
 	for _, offer := range unmerged {
 		record := offer.Record
-		if record.RemoveDerivedEdits(); !offer.Key.IsObjectOrVersion() || !hasEditedAccess(&record) {
+		if record.RemoveDerivedEdits(); !offer.Key.IsObjectOrVersion() || !hasEditedAccess(&record) || isPlanned[record.GetPosition()] {
 			continue
 		}
+		isPlanned[record.GetPosition()] = true
 		edit, err := m.loadOvertakingEdit(source, offer)
 		if err != nil {
 			return nil, err
 		}
-		isAdoptable := offer != unit.OmittedCurrent && !unit.OmitsHigherVersions && !slices.ContainsFunc(unmerged, func(other *Offer) bool { return isAbove(&other.Record, &record) })
+		isAdoptable := offer != unit.OmittedCurrent && !unit.OmitsHigherVersions && !isAbove(&highest.Record, &record)
 		if edit.Record.FindNewerRegisters(&record) == 0 && (record.FindNewerRegisters(&edit.Record) != 0 || (isAdoptable && !edit.IsAdoptable)) {
 			record.Content.Parts = nil
 			edit.Record, edit.IsAdoptable, edit.SenderIncarnation = record, isAdoptable, m.SenderIncarnation

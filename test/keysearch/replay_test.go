@@ -138,6 +138,7 @@ var regressions = map[string]string{
 	"a null version is removed before the copy beneath it arrives":        "put-private | put-private failover enable copy-private pull set-public failover delete@1",
 	"a delete marker overtakes the one beneath it":                        "put-public enable | copy-private delete delete failover to-primary@2 redeliver set-private send put-private delete@2 delete@1",
 	"a removal pulls no delete marker beneath its version":                "enable | put-public delete delete delete put-private put-private failover put-private to-primary@3 pull delete@1 delete@1",
+	"a unit offers an edited version twice":                               "enable put-private | put-deferred-public failover to-primary@1 set-private failover delete@1 put-chunked-public put-chunked-public",
 	"an upload arrives without the delete markers above it":               "enable | put-public delete delete delete failover set-public to-standby@1 tag to-standby@1 put-public to-primary@2 delete@1 delete@1",
 }
 

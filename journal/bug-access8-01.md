@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: the remainder of [undo7-02-rest](bug-undo7-02-rest.md), confirmed by an independent test
 - Test: `TestUndoExposesNoUnshippedKeyWhoseTagsWereEdited`, `TestUndoExposesNoKeyWhoseEditedCopyWasEvicted` (test/simulation)
-- Cost: none
+- Cost: as for [runbook-03](bug-runbook-03.md)
 
 A policy let everyone read the bucket, except for objects with `audience=family`. The old primary had an unshipped upload of a new key. During the outage the owner set that tag and then deleted the key.
 After the drain, `drain undo` reported a private object, and an anonymous read got 200. With a shipped upload, or in a versioned bucket, it got 403.
@@ -12,7 +12,9 @@ After the drain, `drain undo` reported a private object, and an anonymous read g
 **Cause.** A delete overwrites every register, and the shard holds a copy only of a record with content. The edit of a key without content is therefore in no copy.
 Likewise, an edit that a delete has overwritten before it shipped is in the copy of one cluster only, and the undo uses the other cluster's if that one was evicted.
 
-**Fix.** The nodes lack the evidence, so they ask the operator: under a policy in which a `Deny` for a tag limits an `Allow`, no held copy is restored without `--accept-tags`. With it the edit is still lost.
+**Fix.** From cluster version 5, a restored object has [unconfirmed tags](unconfirmed-tags.md), with or without `--accept-tags`. The edit is still lost, but the object stays private. Both tests now require that.
+
+**The first fix,** which still applies below that version. The nodes lack the evidence, so they ask the operator: under a policy in which a `Deny` for a tag limits an `Allow`, no held copy is restored without `--accept-tags`. With it the edit is still lost.
 
 | Other fix | Why it was not made |
 |---|---|

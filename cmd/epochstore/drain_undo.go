@@ -32,7 +32,7 @@ func newDrainUndoCommand() *cobra.Command {
 	var request admin.UndoRequest
 	prefix := command.Flags().String("prefix", "", "restore only the keys under `BUCKET/PREFIX` (required)")
 	addAcceptTagsFlag(command, &request.AcceptsTags)
-	command.Flags().BoolVar(&request.IsDryRun, "dry-run", false, "print the keys, and restore none")
+	command.Flags().BoolVar(&request.IsDryRun, "dry-run", false, "make every check and print the keys, but restore none")
 	setAdminRunner(command, func(command *cobra.Command, client *admin.Client, arguments []string) (err error) {
 		if request.Epoch, err = parseEpoch(arguments[0]); err != nil {
 			return err
@@ -67,6 +67,9 @@ func runUndo(command *cobra.Command, client *admin.Client, request admin.UndoReq
 	if summary.EvictedCount > 0 {
 		command.PrintErrf("Objects may be missing: %s held copies were deleted for lack of space.\n", humanize.Comma(summary.EvictedCount))
 	}
+	if summary.FailedCount > 0 && request.IsDryRun {
+		return fmt.Errorf("%s objects cannot be restored", humanize.Comma(summary.FailedCount))
+	}
 	if summary.FailedCount > 0 {
 		return fmt.Errorf("%s objects were not restored; repeat the command to retry them", humanize.Comma(summary.FailedCount))
 	}
@@ -100,5 +103,5 @@ func formatHeldReport(report *admin.DrainReport) string {
 }
 
 func addAcceptTagsFlag(command *cobra.Command, acceptsTags *bool) {
-	command.Flags().BoolVar(acceptsTags, "accept-tags", false, "restore held copies although the bucket's policy denies access by tag, and their tags may be outdated")
+	command.Flags().BoolVar(acceptsTags, "accept-tags", false, "below cluster version 5, restore although the bucket's policy tests tags, which may be outdated")
 }

@@ -18,7 +18,7 @@ func newRestoreCommand() *cobra.Command {
 		Short: "Write a superseded version of an object back as a new object",
 		Long: "Write the retained copy of an object whose change lost to a later write, as a new, private object.\n" +
 			"In a versioned bucket, it writes the key's last version of that epoch, also if that is merely noncurrent.\n" +
-			"\"drain-report N --list\" shows the retained keys. Both clusters must be reachable.",
+			"\"drain-report N --list\" shows the retained keys. Both clusters must be reachable, and no undrained epoch may be able to change NEW_KEY.",
 		Example: "  epochstore restore photos alice/beach.jpg --epoch 1 --to alice/recovered/beach.jpg",
 		Args:    cobra.ExactArgs(2),
 	}

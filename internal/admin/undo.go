@@ -12,9 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/epochstore/epochstore/internal/base/wait"
-	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/gateway"
-	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -35,7 +33,7 @@ type UndoRequest struct {
 	AcceptsTags    bool // See gateway.Restoration.
 }
 
-// UndoneKey is an object that UndoRemovals has restored, would restore in a dry run, or has failed to restore.
+// UndoneKey is an object that UndoRemovals has restored, would restore in a dry run, or cannot restore.
 type UndoneKey struct {
 	Key   string
 	Error error
@@ -89,9 +87,8 @@ func (c *Client) UndoRemovals(ctx context.Context, request UndoRequest, visit fu
 	if err != nil {
 		return UndoSummary{}, err
 	}
-	// A restored object would supersede an unshipped upload of its key.
-	if undrained := (&control.Configuration{Epochs: taken.deployment.Epochs}).ListEpochs(control.EpochUndrained); len(undrained) > 0 {
-		return UndoSummary{}, fmt.Errorf("epochs %v are undrained; repeat the command after the drain", undrained)
+	if err := taken.deployment.requireDrainedEpochs(); err != nil { // The drain may still bring deletes to undo.
+		return UndoSummary{}, err
 	}
 	search, err := c.startHeldSearch(ctx, request.Epoch, request.Bucket, request.Prefix)
 	if err != nil {
@@ -199,17 +196,17 @@ func (r *undoRun) undoPage(ctx context.Context, address shardAddress, names []st
 
 // restoreKey writes version, unless that is nil or the object has content by then.
 func (r *undoRun) restoreKey(ctx context.Context, address shardAddress, name string, version *object.VersionInfo, held heldVersions) (isRestored bool, err error) {
-	if version == nil || r.request.IsDryRun {
-		return version != nil, nil
+	if version == nil {
+		return false, nil
 	}
 	restoration := gateway.Restoration{
 		Bucket: r.request.Bucket, Key: name, NewKey: name, Epoch: r.request.Epoch,
-		Source: held.selectSource(*version), AcceptsTags: r.request.AcceptsTags,
+		Source: held.selectSource(*version), AcceptsTags: r.request.AcceptsTags, IsDryRun: r.request.IsDryRun,
 	}
 	r.client.mutex.Lock()
 	node := cmp.Or(r.client.latest.shards[address.cluster][address.id].leader, r.taken.shards[address.cluster][address.id].leader)
 	r.client.mutex.Unlock()
-	_, err = transport.CallJSON[gateway.WriteResult](ctx, r.client.transport, node, transport.LaneRequest, methodRestoreObject, restoration)
+	_, err = r.client.sendRestoration(ctx, node, restoration)
 	if errors.Is(err, gateway.ErrKeyExists) {
 		return false, nil
 	}

@@ -195,6 +195,9 @@ func (g *Gateway) sendWrite(ctx context.Context, bucket Bucket, id topology.Shar
 	if write.needsSettledKey && write.IsKeyUnsettled {
 		return WriteResult{}, ErrRecordChanged
 	}
+	if err := write.restorationTarget.checkSettled(configuration, epoch); err != nil {
+		return WriteResult{}, err
+	}
 	var inline []byte
 	if body != nil {
 		if body.stagedIn != 0 && body.stagedIn != address.Cluster {

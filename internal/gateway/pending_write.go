@@ -16,6 +16,8 @@ type pendingWrite struct {
 	edit         Edit
 	found        *object.Record // The record that authorized edit, or nil.
 	selfCopy     *SelfCopy
+	// restorationTarget, unless nil, refuses the write while its key is unsettled.
+	restorationTarget *restorationTarget
 	// needsSettledKey makes the request start again if a failover has followed the read that found its key settled.
 	needsSettledKey    bool
 	statedLock         *object.Lock // That of a put, without the bucket's default retention.

@@ -32,8 +32,10 @@ type Restoration struct {
 	NewBucket   string       `json:",omitempty"` // Set if, and only if, Bucket has the form "#ID" of a deleted bucket.
 	NewKey      string
 	Overwrite   bool // NewKey may exist.
-	// AcceptsTags lets a held copy be restored although a Deny protects objects by their tags.
+	// AcceptsTags permits a restoration below release.VersionRecoveryRules although the bucket's policy tests tags.
 	AcceptsTags bool `json:",omitempty"`
+	// IsDryRun makes every check and reads the body, but writes nothing. It is not sent, because an earlier release would ignore it and write.
+	IsDryRun bool `json:"-"`
 	// Source, unless nil, replaces the search by Epoch and VersionID. It needs release.VersionSettledKeys.
 	Source *RestorationSource `json:",omitempty"`
 }
@@ -47,7 +49,7 @@ type RestorationSource struct {
 }
 
 // RestoreObject writes a retained copy or a version as a new object with the same body, owner, headers and
-// tags. The object is private, because its grants may have been revoked since.
+// tags. The object has no grants and its tags are unconfirmed, because either may have been revoked since.
 func (g *Gateway) RestoreObject(ctx context.Context, request Restoration) (WriteResult, error) {
 	source, bucket, err := g.resolveRestoration(ctx, request)
 	if err != nil {
@@ -66,11 +68,6 @@ func (g *Gateway) RestoreObject(ctx context.Context, request Restoration) (Write
 // restoreHeldCopy tries each cluster of request.Source, because one may have evicted or lost its copy.
 // An edit that had not shipped when the object was removed is in only one copy, so the metadata of all is merged.
 func (g *Gateway) restoreHeldCopy(ctx context.Context, source, target Bucket, request Restoration) (WriteResult, error) {
-	// No copy has an edit of a key without content, and the only one with an edit may have been evicted.
-	if target.Policy.RestrictsAllowByTag() && !request.AcceptsTags {
-		return WriteResult{}, fmt.Errorf("the policy of bucket %q denies access by tag, and a held copy may lack the last edit of its tags; "+
-			"deny the prefix, pass --accept-tags, and check the restored tags", target.Name)
-	}
 	version := request.Source.Version
 	var copies []*Object
 	var failures []error
@@ -89,7 +86,7 @@ func (g *Gateway) restoreHeldCopy(ctx context.Context, source, target Bucket, re
 	for _, held := range copies {
 		held.Record.Headers, held.Record.Tags = merged.Headers, merged.Tags
 		result, err := g.writeRestoration(ctx, target, request, held)
-		if err == nil || errors.Is(err, ErrKeyExists) || errors.Is(err, errPurged) {
+		if err == nil || errors.Is(err, ErrKeyExists) || errors.Is(err, errPurged) || errors.Is(err, ErrKeyUnsettled) {
 			return result, err
 		}
 		failures = append(failures, err)
@@ -114,20 +111,22 @@ func (g *Gateway) mergePredecessors(ctx context.Context, key object.Key, request
 	return merged, nil
 }
 
+// writeRestoration is the only write of a restored object. It commits only while request.NewKey is settled.
 func (g *Gateway) writeRestoration(ctx context.Context, bucket Bucket, request Restoration, retained *Object) (result WriteResult, err error) {
 	record := &retained.Record
-	tags, condition := record.Tags, Condition{IfAbsent: !request.Overwrite}
-	if request.Source != nil {
-		// A removal erases the later edits of tags, as it does those of grants. With an empty alternative, no tag satisfies an Allow.
-		tags.AddAlternatives(object.Tags{})
-		if request.NewBucket == "" && request.NewKey == request.Key {
-			condition.ifNotPurgedAfter = new(record.Content.GetOrigin())
-		}
+	tags, err := g.makeRestoredTags(bucket, request, record.Tags)
+	if err != nil {
+		return result, err
 	}
 	metadata := Metadata{Owner: record.Content.Owner, Headers: record.Headers.Values, Tags: tags.Values, AlternativeTags: tags.Alternatives, Envelope: record.Content.Envelope}
-	if record.Content.Upload != nil {
+	condition, err := g.prepareRestoration(ctx, bucket, request, record)
+	switch {
+	case err != nil:
+	case request.IsDryRun:
+		err = retained.checkBody(ctx)
+	case record.Content.Upload != nil:
 		result, err = g.restoreParts(ctx, bucket, request.NewKey, retained, metadata, condition)
-	} else {
+	default:
 		err = retained.copyRange(ctx, 0, record.Content.Size, record.Content.Checksum, func(body Body) (err error) {
 			result, err = g.PutObject(ctx, bucket, request.NewKey, body, metadata, condition)
 			return err
@@ -213,8 +212,7 @@ func (g *Gateway) findVersionOfEpoch(ctx context.Context, bucket Bucket, name st
 // readRetained reads a copy from cluster, as shardrpc.Router.ReadRetained selects it.
 func (g *Gateway) readRetained(ctx context.Context, cluster topology.Site, versionKey object.Key, epoch object.Epoch, heldContent object.Version) (*Object, error) {
 	key := versionKey.GetObjectKey()
-	// A purge that has returned may not have reached that cluster yet.
-	purge, err := g.router.ReadPurgeVersion(ctx, g.findAddress(g.control.GetConfiguration().GetPrimary(), key), key)
+	purge, err := g.readLatestPurge(ctx, key)
 	if err != nil {
 		return nil, fmt.Errorf("read the purges of key %q: %w", key.Name, err)
 	}

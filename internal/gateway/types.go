@@ -76,7 +76,8 @@ type Condition struct {
 	Observed *object.Record
 	Restated *RestatedState // Set if the write may repeat what its client has read of the key.
 
-	ifNotPurgedAfter *object.Version // As in shard.Condition. It fails with ErrNoSuchKey.
+	ifNotPurgedAfter *object.Version    // As in shard.Condition. It fails with ErrNoSuchKey.
+	ifSettled        *restorationTarget // It fails with ErrKeyUnsettled.
 }
 
 // Edit replaces the metadata registers named in Registers.

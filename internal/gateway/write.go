@@ -115,6 +115,7 @@ func (g *Gateway) DeleteObjects(ctx context.Context, bucket Bucket, deletions []
 func (g *Gateway) newWrite(operation shard.Operation, bucket Bucket, name string, condition Condition) *pendingWrite {
 	write := &pendingWrite{Write: shard.Write{Operation: operation, Key: bucket.makeKey(name), Time: g.now().UnixMilli()}}
 	write.Restated, condition.Restated = condition.Restated, nil
+	write.restorationTarget, condition.ifSettled = condition.ifSettled, nil
 	if condition == (Condition{}) {
 		return write
 	}

@@ -22,9 +22,9 @@ type AccessLimit struct {
 // maxUnknownTagNames bounds the size of a limit. With more, all tags are unknown.
 const maxUnknownTagNames = 32
 
-// IsTagUnknown reports whether unknownNames, the UnknownTagNames of a limit, covers name.
+// IsTagUnknown reports whether unknownNames, the UnknownTagNames of a limit, covers name. The empty name covers all.
 func IsTagUnknown(unknownNames []string, name string) bool {
-	return slices.ContainsFunc(unknownNames, func(unknown string) bool { return strings.EqualFold(unknown, name) })
+	return slices.ContainsFunc(unknownNames, func(unknown string) bool { return unknown == "" || strings.EqualFold(unknown, name) })
 }
 
 func (l *AccessLimit) hasSameTags(other *AccessLimit) bool {

@@ -16,8 +16,10 @@ func (t *Tags) AddAlternatives(other Tags) {
 	}
 }
 
-// IsEmpty reports whether t has neither Values nor Alternatives.
-func (t *Tags) IsEmpty() bool { return len(t.Values) == 0 && len(t.Alternatives) == 0 }
+// IsEmpty reports whether t has neither Values nor Alternatives, apart from the mark of MarkUnconfirmed.
+func (t *Tags) IsEmpty() bool {
+	return len(t.Values) == 0 && !slices.ContainsFunc(t.Alternatives, func(values []Pair) bool { return !IsUnconfirmedTagSet(values) })
+}
 
 // HasSameValues reports whether t and other agree in Values and Alternatives.
 func (t *Tags) HasSameValues(other *Tags) bool {

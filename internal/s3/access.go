@@ -138,6 +138,7 @@ func (r *request) makePolicyRequest(bucket gateway.Bucket, needed access) *polic
 		Record: needed.record, UnknownTagNames: needed.unknownTagNames, WriteHeaders: needed.headers, Tags: needed.tags,
 		User: r.identity.User, Time: r.server.options.Now(), IsSecure: r.http.IsTLS(), Query: r.Query, Headers: r.Headers,
 	}
+	described.IsBucketOwner = bucket.Bucket != nil && r.identity.User == bucket.Owner
 	if needed.lock != nil {
 		described.Lock = *needed.lock
 	}

@@ -69,7 +69,7 @@ func (r *request) makeSelfCopyEdit(source *copySource, options *copyOptions, rec
 func (r *request) findForbiddenRegisters(options *copyOptions) (forbidden object.Registers) {
 	needed := access{action: policy.PutObjectACL, key: r.key, headers: r.Headers, tags: options.metadata.Tags, grants: options.metadata.Grants}
 	for _, tags := range append([][]object.Pair{needed.tags}, options.metadata.AlternativeTags...) {
-		if needed.tags = tags; !r.isAllowed(r.bucket, needed) {
+		if needed.tags = object.GetStatedTags(tags); !r.isAllowed(r.bucket, needed) {
 			forbidden |= object.ACLRegister
 		}
 	}

@@ -94,7 +94,7 @@ func (r *request) ReauthorizeWrite(current gateway.Bucket, key string) error {
 func (r *request) authorizeNewObject(headers auth.Fields, metadata gateway.Metadata) error {
 	err := r.authorizeNewObjectWithTags(headers, metadata.Tags, &metadata)
 	for index := 0; index < len(metadata.AlternativeTags) && err == nil; index++ {
-		err = r.authorizeNewObjectWithTags(headers, metadata.AlternativeTags[index], &metadata)
+		err = r.authorizeNewObjectWithTags(headers, object.GetStatedTags(metadata.AlternativeTags[index]), &metadata)
 	}
 	return err
 }

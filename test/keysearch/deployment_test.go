@@ -209,7 +209,9 @@ func (v *version) setRecord(record *object.Record) {
 		}
 	}
 	for _, values := range record.Tags.Alternatives {
-		v.alternativeTags |= 1 << findLabel(values)
+		if !object.IsUnconfirmedTagSet(values) {
+			v.alternativeTags |= 1 << findLabel(values)
+		}
 	}
 	v.aclVersion, v.isACLCancelled = record.ACL.GetOrigin(), record.ACL.IsCancelled()
 	v.hasResetGrants = len(record.ACL.ResetGrants) > 0

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -26,22 +25,6 @@ func (f versionFixture) setFamilyDenyPolicy() {
 	f.requireStatus(topology.ClusterA, s3client.Request{Method: http.MethodPut, Query: "policy=", Body: []byte(policy)}, http.StatusNoContent, "the policy")
 }
 
-// requireRefusedUndo requires that an undo without AcceptsTags refuses keys, and leaves them unreadable.
-func (f versionFixture) requireRefusedUndo(keys ...string) {
-	summary, err := f.admin.UndoRemovals(f.t.Context(), admin.UndoRequest{Epoch: 1, Bucket: "simulation"}, func(key admin.UndoneKey) error {
-		if key.Error == nil || !strings.Contains(key.Error.Error(), "--accept-tags") {
-			return fmt.Errorf("the result of %q is %w, expected a refusal", key.Key, key.Error)
-		}
-		return nil
-	})
-	if err != nil || summary.FailedCount != int64(len(keys)) {
-		f.t.Fatalf("the undo gave %+v and %v, expected a refusal of %q", summary, err, keys)
-	}
-	for _, key := range keys {
-		require.NoError(f.t, f.checkReadIsDenied(key))
-	}
-}
-
 // Cluster b has no content of "deleted" and "kept" when it edits their tags. The other two keys are controls.
 func TestUndoExposesNoUnshippedKeyWhoseTagsWereEdited(t *testing.T) {
 	runVersionTest(t, func(f versionFixture) {
@@ -58,8 +41,8 @@ func TestUndoExposesNoUnshippedKeyWhoseTagsWereEdited(t *testing.T) {
 			f.deleteVersion(b, "shipped", "")
 			time.Sleep(offerLossDelay)
 		})
-		f.requireRefusedUndo("deleted", "shipped")
 		f.requireUndo(firstEpochUndo, "deleted", "shipped")
+		require.NoError(f.t, f.checkReadIsDenied("deleted"))
 		require.NoError(f.t, f.checkReadIsDenied("kept"))
 		require.NoError(f.t, f.checkReadIsDenied("shipped"))
 	})
@@ -91,6 +74,7 @@ func TestUndoExposesNoKeyWhoseEditedCopyWasEvicted(t *testing.T) {
 		}))
 		setPackDiskSpace(diskBytes / 2)
 		time.Sleep(10 * time.Second) // The nodes measure their disks.
-		f.requireRefusedUndo("deleted")
+		f.requireUndo(firstEpochUndo, "deleted")
+		require.NoError(f.t, f.checkReadIsDenied("deleted"))
 	})
 }

@@ -22,7 +22,7 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-var firstEpochUndo = admin.UndoRequest{Epoch: 1, Bucket: "simulation", AcceptsTags: true}
+var firstEpochUndo = admin.UndoRequest{Epoch: 1, Bucket: "simulation"}
 
 // requireUndo runs request, and checks the keys that it restores.
 func (d *deployment) requireUndo(request admin.UndoRequest, expectedKeys ...string) {

@@ -37,8 +37,10 @@ type Request struct {
 
 	User     object.UserID // Empty if anonymous.
 	UserName string
-	Time     time.Time
-	IsSecure bool
+	// IsBucketOwner exempts the request from the rule for unconfirmed tags, so that no Deny keeps the owner from inspecting and setting them.
+	IsBucketOwner bool
+	Time          time.Time
+	IsSecure      bool
 	// A condition on SourceAddress while it is zero, or on Record while it is nil, is resolved against the user.
 	SourceAddress netip.Addr
 	Record        *object.Record
@@ -90,6 +92,7 @@ type resourceSet struct {
 
 // EvaluateRequest returns Deny if any Deny statement applies, and otherwise Allow if any Allow statement does.
 // If the record has object.Tags.Alternatives, a Deny needs to apply to only one of its tag sets, and an Allow must apply to each.
+// If its tags are unconfirmed, every condition on them is resolved against any user but the bucket's owner.
 func (p *Policy) EvaluateRequest(request *Request) Decision {
 	decision := p.evaluateStatements(request)
 	if request.Record == nil || len(request.Record.Tags.Alternatives) == 0 {
@@ -98,7 +101,10 @@ func (p *Policy) EvaluateRequest(request *Request) Decision {
 	alternative := *request
 	alternative.Record = new(*request.Record)
 	for _, values := range request.Record.Tags.Alternatives {
-		alternative.Record.Tags.Values = values
+		alternative.Record.Tags.Values, alternative.UnknownTagNames = object.GetStatedTags(values), request.UnknownTagNames
+		if object.IsUnconfirmedTagSet(values) && !request.IsBucketOwner {
+			alternative.UnknownTagNames = []string{""}
+		}
 		if other := p.evaluateStatements(&alternative); decision != Deny && other != Allow {
 			decision = other
 		}
@@ -148,20 +154,11 @@ func (p *Policy) CheckSamePrincipals(previous *Policy) error {
 // IsPublic reports whether an Allow statement is limited neither to fixed users nor to narrow address ranges. p may be nil.
 func (p *Policy) IsPublic() bool { return p != nil && p.isPublic }
 
-// RestrictsAllowByTag reports whether a Deny that tests an object's tags limits an Allow, so that a missing tag can expose the object. p may be nil.
-func (p *Policy) RestrictsAllowByTag() bool {
-	if p == nil {
-		return false
-	}
-	var allowed, deniedByTag Action
-	for _, s := range p.statements {
-		if s.effect == Allow {
-			allowed |= s.actions
-		} else if slices.ContainsFunc(s.conditions, func(c condition) bool { return c.key.isExistingTag }) {
-			deniedByTag |= s.actions
-		}
-	}
-	return allowed&deniedByTag != 0
+// UsesObjectTags reports whether any condition reads the tags of Request.Record. p may be nil.
+func (p *Policy) UsesObjectTags() bool {
+	return p != nil && slices.ContainsFunc(p.statements, func(s statement) bool {
+		return slices.ContainsFunc(s.conditions, func(c condition) bool { return c.key.isExistingTag })
+	})
 }
 
 // UsesSourceAddress reports whether any condition reads Request.SourceAddress. p may be nil.

@@ -26,6 +26,7 @@ type Control interface {
 	IsPrimary() bool
 	BeginRead(ctx context.Context) (controlrpc.RoleStatus, error)
 	ConfirmRead(begun controlrpc.RoleStatus) controlrpc.RoleStatus
+	WaitWithinLease(ctx context.Context, epoch object.Epoch, wait func(context.Context)) error
 	HoldForwarding() bool
 	ReleaseForwarding()
 

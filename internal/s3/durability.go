@@ -2,6 +2,7 @@ package s3
 
 import (
 	"cmp"
+	"context"
 
 	"github.com/valyala/fasthttp"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/feed"
 	"github.com/epochstore/epochstore/internal/gateway"
+	"github.com/epochstore/epochstore/internal/s3/s3error"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -26,18 +28,34 @@ func (o *operation) changesObjects() bool {
 	return o.isWrite() && o.resource == onObject && o.subresource != "uploadId" && o.subresource != "uploads"
 }
 
+// selectDurability returns the durability that the request states, or else that of its operation or bucket. Only a signed value can lower the latter.
+func (r *request) selectDurability() (implied control.Durability, err error) {
+	if r.operation.editsLock() {
+		implied = control.DurabilityBothClusters
+	} else if r.bucket.Bucket != nil {
+		implied = r.bucket.Durability
+	}
+	header, parameter := r.Headers.Get(durabilityHeader), r.Query.Get(durabilityHeader)
+	stated := control.Durability(cmp.Or(header, parameter))
+	isSigned := (header != "" && r.identity.HasSignedHeader(durabilityHeader)) || (parameter != "" && r.identity.HasSignedParameter(durabilityHeader))
+	switch {
+	case stated == "":
+		return implied, nil
+	case header != "" && parameter != "" && header != parameter:
+		return "", s3error.New(s3error.AccessDenied, "The query parameter %q differs from the header of the same name.", durabilityHeader)
+	case stated.Validate() != nil:
+		return "", stated.Validate()
+	case implied == control.DurabilityBothClusters && stated != implied && !isSigned && r.operation.changesObjects():
+		return "", s3error.New(s3error.AccessDenied, "%s: %s lowers the durability, so Signature Version 4 must cover it.", durabilityHeader, stated)
+	}
+	return stated, nil
+}
+
 // runWrite calls the handler of a write, and then waits for the other cluster if the request, its operation or its bucket asks for that.
 func (r *request) runWrite() error {
-	durability := control.Durability(cmp.Or(r.Headers.Get(durabilityHeader), r.Query.Get(durabilityHeader)))
-	switch {
-	case durability != "":
-		if err := durability.Validate(); err != nil {
-			return err
-		}
-	case r.operation.editsLock():
-		durability = control.DurabilityBothClusters
-	case r.bucket.Bucket != nil:
-		durability = r.bucket.Durability
+	durability, err := r.selectDurability()
+	if err != nil {
+		return err
 	}
 	if durability != control.DurabilityBothClusters || !r.operation.changesObjects() {
 		return r.operation.handle(r)
@@ -46,12 +64,21 @@ func (r *request) runWrite() error {
 	if err := r.operation.handle(r); err != nil {
 		return err
 	}
-	if write.Names, write.Cluster = r.deletedNames, topology.GetOwner(cmp.Or(r.role.Epoch, write.Configuration.Epoch)); r.key != "" {
+	epoch := cmp.Or(r.role.Epoch, write.Configuration.Epoch)
+	if write.Names, write.Cluster = r.deletedNames, topology.GetOwner(epoch); r.key != "" {
 		write.Names = []string{r.key}
 	}
 	// The steps of one request can run on both clusters, but only the last one's is asked.
 	hasOneCluster := (len(write.Names) <= 1 && !write.IsPrefix) || (write.Cluster == write.Configuration.GetPrimary() && r.role.Epoch <= write.Configuration.Epoch)
-	r.addHeader(replicationStatusHeader, feed.FormatReplicationStatus(hasOneCluster && r.server.gateway.AwaitReplication(r.server.ctx, r.bucket, write)))
+	isReplicated := false
+	if hasOneCluster {
+		// Within the lease, no later epoch can have superseded the write that the peer confirms.
+		err := r.server.control.WaitWithinLease(r.server.ctx, epoch, func(ctx context.Context) { isReplicated = r.server.gateway.AwaitReplication(ctx, r.bucket, write) })
+		if r.role = r.server.control.ConfirmRead(r.role); err != nil {
+			return err
+		}
+	}
+	r.addHeader(replicationStatusHeader, feed.FormatReplicationStatus(isReplicated))
 	return nil
 }
 

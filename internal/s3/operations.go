@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"strings"
 
 	"github.com/epochstore/epochstore/internal/bucket/policy"
@@ -177,7 +178,7 @@ func (r *request) selectOperation() error {
 		candidate := &operations[index]
 		if candidate.resource == resource && candidate.method == r.Method && candidate.isCopy() == isCopy &&
 			(candidate.subresource == "" || r.Query.Has(candidate.subresource)) {
-			if err := r.checkParameters(candidate); err != nil {
+			if err := cmp.Or(r.checkParameters(candidate), r.checkOperationIsSigned(candidate)); err != nil {
 				return err
 			}
 			r.operation = candidate

@@ -3,6 +3,8 @@ package s3
 import (
 	"slices"
 	"strings"
+
+	"github.com/epochstore/epochstore/internal/s3/s3error"
 )
 
 // subresources lists the query parameters that select an operation in Amazon S3. A test compares it with testdata/operations.txt.
@@ -39,6 +41,27 @@ func (r *request) checkParameters(operation *operation) error {
 		case operation.isWrite(), slices.Contains(subresources[operation.resource], name):
 			return newNotImplementedError("%s with the query parameter %q", r.Method, name)
 		}
+	}
+	return nil
+}
+
+// checkOperationIsSigned refuses an operation that Signature Version 2 cannot tell from another, because
+// the holder of a link could then select it by adding or removing a query parameter.
+func (r *request) checkOperationIsSigned(operation *operation) error {
+	if !r.identity.UsesVersion2() {
+		return nil
+	}
+	var isSigned bool
+	switch hasAttributes := r.Headers.Has("x-amz-object-attributes"); operation.name {
+	case "GetObjectAttributes": // Its signed header selects it.
+		isSigned = hasAttributes
+	case "ListObjectsV2": // It shows what ListObjects does.
+		isSigned = true
+	default:
+		isSigned = !hasAttributes && (operation.subresource == "" || r.identity.HasSignedParameter(operation.subresource))
+	}
+	if !isSigned {
+		return s3error.New(s3error.NotImplemented, "Signature Version 2 does not cover this operation. Use AWS4-HMAC-SHA256.")
 	}
 	return nil
 }

@@ -125,6 +125,11 @@ func (r *request) getSessionPolicy() *policy.Policy {
 	return r.identity.Session.Policy
 }
 
+// isSubjectToPolicy reports whether a policy of the bucket or of the session takes part in the request's authorization.
+func (r *request) isSubjectToPolicy() bool {
+	return r.bucket.Policy != nil || r.getSessionPolicy() != nil
+}
+
 // isAllowedBySession reports whether the session policy, if there is one, permits an access.
 func (r *request) isAllowedBySession(bucket gateway.Bucket, needed access) bool {
 	sessionPolicy := r.getSessionPolicy()

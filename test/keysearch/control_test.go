@@ -91,6 +91,11 @@ func (controlClient) HoldForwarding() bool                             { return 
 func (controlClient) ConfirmWrite(context.Context, object.Epoch) error { return nil }
 func (controlClient) ReleaseWrite()                                    {}
 
+func (controlClient) WaitWithinLease(ctx context.Context, _ object.Epoch, wait func(context.Context)) error {
+	wait(ctx)
+	return nil
+}
+
 func (controlClient) ConfirmRead(begun controlrpc.RoleStatus) controlrpc.RoleStatus { return begun }
 
 func (c controlClient) Refresh(context.Context) (*control.Configuration, error) {

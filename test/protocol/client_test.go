@@ -31,6 +31,8 @@ type user struct {
 	ID          string `json:"id"`
 	AccessKeyID string `json:"access_key_id"`
 	Secret      string `json:"secret_access_key"`
+
+	sessionToken string
 }
 
 func issueKey(cluster *testcluster.Cluster, command, name string) user {
@@ -100,13 +102,17 @@ func (c client) signRequest(request *http.Request, payloadHash string) *http.Req
 	if request.Header.Get("x-amz-content-sha256") == "" {
 		request.Header.Set("x-amz-content-sha256", payloadHash)
 	}
-	return signer.SignV4(*request, c.user.AccessKeyID, c.user.Secret, "", region)
+	return signer.SignV4(*request, c.user.AccessKeyID, c.user.Secret, c.user.sessionToken, region)
 }
 
 func (c client) send(method, target, body string, headers ...string) response {
 	c.t.Helper()
-	digest := sha256.Sum256([]byte(body))
-	return c.sendRequest(c.signRequest(c.newRequest(method, target, strings.NewReader(body), headers...), hex.EncodeToString(digest[:])))
+	return c.sendRequest(c.signRequest(c.newRequest(method, target, strings.NewReader(body), headers...), computeSHA256(body)))
+}
+
+func computeSHA256(text string) string {
+	digest := sha256.Sum256([]byte(text))
+	return hex.EncodeToString(digest[:])
 }
 
 func (c client) sendRequest(request *http.Request) response {

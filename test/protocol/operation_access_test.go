@@ -114,7 +114,7 @@ func (o *operationCase) expectAccess(sender client, isAllowed bool, description 
 	sender.t.Helper()
 	reply := sender.send(o.method, o.target, o.body, o.headers...)
 	isDenied := reply.status == 403 || strings.Contains(reply.body, "AccessDenied") // DeleteObjects reports it in a 200.
-	hasResult := reply.status < 300 || strings.Contains(reply.body, "ObjectLockConfigurationNotFound")
+	hasResult := reply.status < 300 || strings.Contains(reply.body, "ObjectLockConfigurationNotFound") || strings.Contains(reply.body, "NoSuchBucketPolicy")
 	if isDenied == isAllowed || (isAllowed && !hasResult) {
 		sender.t.Fatalf("%s with %s: status %d, but isAllowed is %t: %s", reply.request, description, reply.status, isAllowed, reply.body)
 	}

@@ -63,10 +63,6 @@ func (v *Verifier) verifyV2(request *Request, accessKeyID, date, signature strin
 	if request.HostBucket != "" {
 		path = "/" + request.HostBucket + path
 	}
-	// Clients do not sign these, so anyone could add one to a signed request for another operation.
-	if slices.ContainsFunc([]string{"legal-hold", "ownershipControls", "policyStatus", "publicAccessBlock", "retention"}, request.Query.Has) {
-		return Identity{}, s3error.New(s3error.NotImplemented, "Signature Version 2 does not cover this operation. Use %s.", algorithmV4)
-	}
 	subresources := formatSubresourcesV2(request.Query)
 	token := request.Headers.Get(securityTokenHeader)
 	identity, err := v.verifyMessageV2(accessKeyID, token, string(message)+path+subresources, signature)
@@ -87,7 +83,7 @@ func (v *Verifier) verifyMessageV2(accessKeyID, token, message, signature string
 	if !hmac.Equal(base64.StdEncoding.AppendEncode(nil, mac.Sum(nil)), []byte(signature)) {
 		return Identity{}, newSignatureError()
 	}
-	return Identity{User: credential.User, AccessKeyID: credential.AccessKeyID, Session: session}, nil
+	return Identity{User: credential.User, AccessKeyID: credential.AccessKeyID, Session: session, coverage: signatureCoverage{isV2: true}}, nil
 }
 
 // checkSeparatorsV2 refuses a field that contains the separator of the next one. The string to sign does not

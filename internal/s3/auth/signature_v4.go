@@ -137,6 +137,7 @@ func (v *Verifier) verifyV4(request *Request, signature *signatureV4) (identity 
 	if err != nil {
 		return Identity{}, err
 	}
+	identity.coverage.signedHeaders = signature.signedHeaders
 	return identity, nil
 }
 

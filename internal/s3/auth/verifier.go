@@ -31,6 +31,8 @@ type Identity struct {
 	AccessKeyID string   // Of a Session, its parent key.
 	Session     *Session // Nil unless the request has temporary credentials.
 
+	coverage signatureCoverage
+
 	// The rest is set by Signature Version 4, and seeds the chunk signatures.
 	key       *signingKey
 	timestamp string

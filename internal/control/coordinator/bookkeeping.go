@@ -106,9 +106,13 @@ func (v *view) needsForwarding() bool {
 	return elapsed < controlrpc.ForwardingPeriod || (isHeld && elapsed < controlrpc.MaxForwardingPeriod)
 }
 
-// hasCopiedToForcedPeer reports whether the shipped versions of cluster cover the complete copy that a forced failover of its peer requested.
+// hasCopiedToForcedPeer reports whether the shipped versions of cluster cover the complete copy that a forced failover of its peer
+// requested. That includes the deletes whose tombstones cluster has collected, which only the peer's reconciliation applies.
 func (v *view) hasCopiedToForcedPeer(cluster topology.Site) bool {
 	c := v.configuration
+	if c.Clusters[cluster.GetPeer()].ForcedIncarnation != 0 && !v.isReconciled(cluster.GetPeer()) {
+		return false
+	}
 	return v.getShards(cluster).HoldsForAll(c.ShardCount, func(report controlrpc.ShardReport) bool {
 		return report.CopiedIncarnation >= uint64(c.Clusters[cluster.GetPeer()].ForcedIncarnation)
 	})

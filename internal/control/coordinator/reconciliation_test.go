@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -43,5 +44,25 @@ func TestStandbyOfAnOldClusterVersionIsReconciledAfterTheUpgrade(t *testing.T) {
 	c = require.Value(c.Apply(planCommand(), time.Now()))
 	if command := planCommand(); command != nil || c.CheckReconciled(a) == nil || c.Clusters[a].ForcedIncarnation < uint32(c.Epoch) {
 		t.Errorf("after the upgrade the plan is %+v and cluster a is %+v, expected an unfinished copy to a new incarnation", command, c.Clusters[a])
+	}
+}
+
+// The copy to a forced cluster lacks the deletes whose tombstones the peer has collected.
+func TestEpochDrainsOnlyAfterTheForcedClusterIsReconciled(t *testing.T) {
+	c := forceWithoutWatermarks(release.MaxClusterVersion, false)
+	c.Clusters[a].Reconciling, c.Clusters[a].ForcedIncarnation, c.Clusters[b].ForcedIncarnation = false, 0, uint32(c.Epoch)
+	c.Clusters[a].AreCopiesCounted = true
+	for reconciledIncarnation, expected := range map[uint32]bool{0: false, uint32(c.Epoch): true} {
+		v := &view{observation: observation{configuration: c}, now: time.Now(), reports: map[topology.NodeID]controlrpc.ReceivedReport{}}
+		for site, report := range map[topology.Site]controlrpc.ShardReport{
+			a: {Shipped: c.Epoch.GetEndVersion(), CopiedIncarnation: uint64(c.Epoch)},
+			b: {ReconciledIncarnation: reconciledIncarnation},
+		} {
+			v.reports[topology.NewNodeID(site, 0)] = controlrpc.ReceivedReport{NodeReport: controlrpc.NodeReport{Shards: []controlrpc.ShardReport{report}}, ReceivedAt: v.now}
+		}
+		command := planBookkeeping(v)
+		if _, isDrained := command.(control.RecordShipped); isDrained != expected {
+			t.Errorf("with the reconciled incarnation %d the plan is %+v, expected RecordShipped = %t", reconciledIncarnation, command, expected)
+		}
 	}
 }

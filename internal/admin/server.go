@@ -203,6 +203,13 @@ func (s *Server) ListLedShards(ctx context.Context) ([]ShardReport, error) {
 		if err != nil {
 			return nil, fmt.Errorf("read the status of shard %d: %w", led.id, err)
 		}
+		if status.ShippedCorrections {
+			hasRemoval, err := led.MayHaveDeferredRemoval()
+			if err != nil {
+				return nil, fmt.Errorf("list the deferred removals of shard %d: %w", led.id, err)
+			}
+			status.ShippedCorrections = !hasRemoval
+		}
 		packs, err := s.describePacks(led)
 		if err != nil {
 			return nil, fmt.Errorf("read the pack table of shard %d: %w", led.id, err)

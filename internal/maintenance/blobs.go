@@ -17,6 +17,8 @@ const (
 	releasedBlobTimeoutWhenFull = blobInterval / 2
 	// stagedBlobTimeout is how long an upload or a transfer may pause and still resume.
 	stagedBlobTimeout = 15 * time.Minute
+	// On a full disk, a partial copy that nobody renews must make room for one that can complete.
+	stagedBlobTimeoutWhenFull = shortStagedBlobTimeout
 )
 
 // blobCollector drops unreferenced blobs that nobody stages or reads. It
@@ -34,7 +36,7 @@ type blobActivity struct {
 func (c *blobCollector) dropIdleBlobs(ctx context.Context) error {
 	ctx = scheduler.WithClass(ctx, scheduler.ClassIngest)
 	if c.isFull() {
-		return c.dropBlobs(ctx, releasedBlobTimeoutWhenFull, stagedBlobTimeout)
+		return c.dropBlobs(ctx, releasedBlobTimeoutWhenFull, stagedBlobTimeoutWhenFull)
 	}
 	return c.dropBlobs(ctx, releasedBlobTimeout, stagedBlobTimeout)
 }

@@ -14,8 +14,7 @@ import (
 )
 
 const (
-	// maxRetryingEntries is the number of failed entries that a node can set
-	// aside for a retry while it ships others.
+	// maxRetryingEntries is the number of failed shipments of a node that keep their goroutine and backoff. Further ones enter a retryQueue.
 	maxRetryingEntries = 8192
 	maxShipmentBackoff = 10 * time.Second
 	// maxWaitingBackoff bounds the time between two attempts to ship a record that waits for another version.
@@ -31,6 +30,21 @@ func (w *worker) runContentPipeline(ctx context.Context, priority shard.Priority
 	var shipments sync.WaitGroup
 	defer shipments.Wait()
 	slots, adaptSlots := newShipmentSlots()
+	startShipment := func(entry shard.DirtyEntry) error {
+		if err := w.paceAdmission(ctx); err != nil {
+			return err
+		}
+		if err := wait.AcquireSlot(ctx, slots); err != nil {
+			return err
+		}
+		if deferred := (shard.DeferredEntry{Priority: priority, Entry: entry}); w.shipments.admitEntry(deferred) {
+			shipments.Go(func() { w.shipKey(ctx, entry.Key, []shard.DeferredEntry{deferred}, slots) })
+		} else {
+			<-slots
+		}
+		return nil
+	}
+	shipments.Go(func() { w.runQueuedRetries(ctx, priority, startShipment) })
 	for cursor := (deferredCursor{shard: w.Shard, priority: priority}); ; {
 		adaptSlots(w.progress.getRoundTrip())
 		entries, err := cursor.listEntries()
@@ -38,13 +52,8 @@ func (w *worker) runContentPipeline(ctx context.Context, priority shard.Priority
 			w.Logger.Error("cannot list deferred objects", "error", err)
 		}
 		for _, entry := range entries {
-			if wait.AcquireSlot(ctx, slots) != nil {
+			if startShipment(entry) != nil {
 				return
-			}
-			if deferred := (shard.DeferredEntry{Priority: priority, Entry: entry}); w.shipments.admitEntry(deferred) {
-				shipments.Go(func() { w.shipKey(ctx, entry.Key, []shard.DeferredEntry{deferred}, slots) })
-			} else {
-				<-slots
 			}
 		}
 		for len(entries) == 0 {
@@ -96,6 +105,9 @@ func (w *worker) shipKey(ctx context.Context, key object.Key, entries []shard.De
 			s.deferred = &entries[0]
 		}
 		record, outcome, err := w.shipUntilMerged(ctx, s, slots)
+		if errors.Is(err, errNoRetrySlot) {
+			w.queueRetries(append(entries, w.shipments.abortShipment(key)...))
+		}
 		if err != nil {
 			return
 		}
@@ -140,8 +152,8 @@ func (w *worker) attemptShipment(ctx context.Context, s shipment) (*object.Recor
 	return shipAtPriority(ctx, shard.PriorityUrgent)
 }
 
-// shipUntilMerged repeats attemptShipment until it succeeds or ctx ends. It holds one of slots
-// when it is called and during each attempt, but not between attempts or afterwards.
+// shipUntilMerged repeats attemptShipment until it succeeds, ctx ends or no retry slot is free. It holds one of slots when it
+// is called and during each attempt, but not afterwards. It never waits for a retry slot, because their holders wait for slots.
 func (w *worker) shipUntilMerged(ctx context.Context, s shipment, slots chan struct{}) (*object.Record, shard.Outcome, error) {
 	throttle, release := w.unitThrottles.acquireThrottle(s.key)
 	defer release()
@@ -154,6 +166,7 @@ func (w *worker) shipUntilMerged(ctx context.Context, s shipment, slots chan str
 		readFailures.recordAttempt(err)
 		if err == nil {
 			<-slots
+			w.overflow.isRefused.Store(false)
 			w.refusals.recordSuccess(refusalCount)
 			return record, outcome, nil
 		}
@@ -162,7 +175,7 @@ func (w *worker) shipUntilMerged(ctx context.Context, s shipment, slots chan str
 		}
 		if !errors.Is(err, errWaiting) {
 			w.counters.shippingFailures.Add(1)
-			if backoff == maxShipmentBackoff {
+			if backoff == maxShipmentBackoff || errors.Is(err, errObjectDoesNotFit) {
 				w.shipmentWarnings.Do(func() {
 					w.Logger.Warn("cannot ship object; it stays in the backlog", "bucket", s.key.Bucket, "key", s.key.Name, "error", err)
 				})
@@ -174,10 +187,18 @@ func (w *worker) shipUntilMerged(ctx context.Context, s shipment, slots chan str
 			}
 			continue
 		}
-		if wait.AcquireSlot(ctx, w.retrySlots) != nil {
-			break
-		}
 		<-slots
+		select {
+		case w.retrySlots <- struct{}{}:
+		default:
+			if isRefusal(err) {
+				w.overflow.isRefused.Store(true)
+			}
+			return nil, 0, errNoRetrySlot
+		}
+		if errors.Is(err, errObjectDoesNotFit) {
+			backoff = oversizedObjectBackoff
+		}
 		if err = wait.Sleep(ctx, backoff); err == nil {
 			err = w.refusals.waitForRetry(ctx, refusalCount)
 		}

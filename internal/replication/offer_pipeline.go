@@ -154,8 +154,7 @@ func (b *offerBatch) addBody(body []byte) {
 func (w *worker) sendBatch(ctx context.Context, batch *offerBatch, loadSlots <-chan struct{}) error {
 	if len(batch.entries) == 0 {
 		<-loadSlots
-		close(batch.answered)
-		return nil
+		return w.finishBatch(ctx, batch)
 	}
 	payload, err := w.encodeOffers(&batch.merge, batch.bodies)
 	if err != nil {
@@ -167,8 +166,16 @@ func (w *worker) sendBatch(ctx context.Context, batch *offerBatch, loadSlots <-c
 	if <-loadSlots; err != nil {
 		return err
 	}
-	if batch.outcomes, err = w.sendOffers(ctx, request{batch: batch, payload: payload, transfer: transfer, readEpoch: batch.readEpoch}, &batch.merge, batch.bodies); err == nil {
-		batch.bodies = nil // The batch may wait for the answers to earlier ones.
+	if batch.outcomes, err = w.sendOffers(ctx, request{batch: batch, payload: payload, transfer: transfer, readEpoch: batch.readEpoch}, &batch.merge, batch.bodies); err != nil {
+		return err
+	}
+	batch.bodies = nil // The batch may wait for the answers to earlier ones.
+	return w.finishBatch(ctx, batch)
+}
+
+func (w *worker) finishBatch(ctx context.Context, batch *offerBatch) error {
+	err := w.completeCorrections(ctx, batch)
+	if err == nil {
 		close(batch.answered)
 	}
 	return err

@@ -14,7 +14,7 @@ import (
 //msgp:replace scheduler.Class with:uint8
 //msgp:replace object.Epoch with:uint32
 //msgp:replace topology.ShardID with:uint32
-//msgp:vartuple header pullRequest probeReply chunkQuery chunkRun
+//msgp:vartuple header pullRequest probeReply chunkQuery chunkRun tokenRequest
 
 // Every request is a header followed by the method's payload.
 const (
@@ -45,6 +45,17 @@ const (
 	// methodPackCommand carries an encoded shard.CommitUncheckedPack, shard.StagePackedChunks or shard.ReleasePacks. The reply is empty.
 	methodPackCommand
 )
+
+// methodRequestToken goes to tokenShard of the sender's own cluster, and has no header. It carries a
+// tokenRequest, and needs release.VersionRecoveryRules. The reply is one tokenState.
+const methodRequestToken transport.Method = 950
+
+// tokenRequest asks for the transfer token, renews it or releases it.
+type tokenRequest struct {
+	ID         uint64 // Random, and the same in all requests of one transfer.
+	HasRefusal bool   // The other cluster has refused a chunk since the shard's previous request.
+	IsRelease  bool
+}
 
 // header identifies the two ends of a request.
 type header struct {

@@ -116,6 +116,7 @@ func Start(options Options) *Service {
 	s.registerHandler(methodReservePack, (*worker).serveReservation)
 	s.registerHandler(methodPackCommand, (*worker).servePackCommand)
 	s.registerHandler(methodPull, (*worker).servePull)
+	options.Server.Handle(methodRequestToken, s.serveTokenRequest)
 	options.Transport.Handle(methodProbe, s.serveProbe)
 	options.Server.SetPullerLookup(s.findPuller)
 	options.Server.SetShippingRequester(s.requestShipping)
@@ -195,6 +196,8 @@ type Statistics struct {
 
 type counters struct {
 	offersSent, offersReceived, offersSuperseded, bodyBytesSent, pulls, shippingFailures atomic.Uint64
+
+	queuedRetries atomic.Int64 // The sum of the workers' retryOverflow.length.
 }
 
 // GetStatistics returns the current counters.
@@ -207,6 +210,6 @@ func (s *Service) GetStatistics() Statistics {
 		BuiltPacks:       s.builder.GetBuiltCount(),
 		Pulls:            s.counters.pulls.Load(),
 		ShippingFailures: s.counters.shippingFailures.Load(),
-		RetryingObjects:  len(s.retrySlots),
+		RetryingObjects:  len(s.retrySlots) + int(s.counters.queuedRetries.Load()),
 	}
 }

@@ -48,6 +48,7 @@ type shipment struct {
 	pinnedBody      []byte               // See loadPinnedBody.
 
 	avoidsPacks        bool // The packed route has not delivered a body of this attempt.
+	lacksToken         bool // The content may ship only while no transfer token is required.
 	allowsPlaceholders bool // See header.HasPlaceholder.
 }
 
@@ -84,7 +85,7 @@ func (w *worker) shipObject(ctx context.Context, s *shipment) (*object.Record, s
 	case record.Content.IsInline():
 		record, outcome, err = w.shipInlineBody(ctx, s, record)
 	default:
-		if err = w.shipChunks(ctx, s, record); err == nil || errors.Is(err, errContentObsolete) {
+		if err = w.shipChunkedContent(ctx, s, record); err == nil || errors.Is(err, errContentObsolete) {
 			record, outcome, err = w.offerLatestMetadata(ctx, s, record)
 		}
 	}
@@ -342,29 +343,43 @@ func (s *shipment) getReplacedRecord(shipped *object.Record) (*object.Record, er
 	return record, err
 }
 
-// shipChunks stages the chunks of record that the peer lacks. It stops early if
+// shipChunks stages the chunks of record that the peer lacks, and returns how many it lacked. It stops early if
 // the peer no longer needs them.
-func (w *worker) shipChunks(ctx context.Context, s *shipment, record *object.Record) error {
+func (w *worker) shipChunks(ctx context.Context, s *shipment, record *object.Record) (missingCount int, err error) {
 	weight := min(record.Content.Size, maxChunkedWeight)
 	if err := w.chunkedTransfers[s.priority].Acquire(ctx, weight); err != nil {
-		return err
+		return 0, err
 	}
 	defer w.chunkedTransfers[s.priority].Release(weight)
+	if s.lacksToken && w.token.isRequired.Load() { // The refusal came during the wait.
+		return 0, errTokenBusy
+	}
 	unlock, err := w.blobLocks.lockBlobs(ctx, record.Content.Parts)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer unlock()
 	missing, err := w.findMissingChunks(ctx, record.Content.Parts)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	if len(missing) > 0 {
 		defer w.stagedBlobs.addAnchor(missing[0].Anchor)()
 	}
 	w.progress.beginTransfer(s.deferred, record.Content.Size, missing)
+	if len(missing) > 1 && w.token.isRequired.Load() { // A refusal then costs one chunk, and not a window of them.
+		if err := w.stageChunks(ctx, s, record, missing[:1]); err != nil {
+			return len(missing), err
+		}
+		return len(missing), w.stageChunks(ctx, s, record, missing[1:])
+	}
+	return len(missing), w.stageChunks(ctx, s, record, missing)
+}
+
+// stageChunks sends chunks of record concurrently.
+func (w *worker) stageChunks(ctx context.Context, s *shipment, record *object.Record, chunks []missingChunk) error {
 	transfers, ctx := errgroup.WithContext(ctx)
-	for _, chunk := range missing {
+	for _, chunk := range chunks {
 		permit, err := w.beginContent(ctx, s, record, chunk.size)
 		if err != nil {
 			return errors.Join(transfers.Wait(), err)

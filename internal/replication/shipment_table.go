@@ -115,6 +115,15 @@ func (t *shipmentTable) beginAttempt(key object.Key, interrupt func()) shard.Pri
 	return current.priority
 }
 
+// abortShipment ends the shipment of key, and returns the entries that were admitted during it.
+func (t *shipmentTable) abortShipment(key object.Key) []shard.DeferredEntry {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	successors := t.active[key].successors
+	delete(t.active, key)
+	return successors
+}
+
 // endShipment returns the entries of key that were admitted during its shipment. Unless there
 // are none, the caller ships the key again for them.
 func (t *shipmentTable) endShipment(key object.Key) []shard.DeferredEntry {

@@ -37,6 +37,9 @@ type worker struct {
 	offerPacks, contentPacks packedRoute
 	shipments                *shipmentTable
 	refusals                 refusalPacer
+	overflow                 retryOverflow
+	token                    tokenClient
+	tokenQueue               tokenQueue // Only that of tokenShard is used.
 	pins                     *pinnedVersions
 	progress                 *progressMeter
 	peerProbe                chan struct{}                        // Held by the goroutine that probes an unreachable peer.
@@ -80,6 +83,7 @@ func (s *Service) newWorker(leader *maintenance.Leader) *worker {
 		shipmentWarnings: rate.Sometimes{First: 64, Interval: time.Second},
 		shipments:        newShipmentTable(),
 		refusals:         newRefusalPacer(),
+		token:            tokenClient{lock: make(chan struct{}, 1)},
 		pins:             newPinnedVersions(),
 		progress:         newProgressMeter(),
 	}
@@ -93,6 +97,7 @@ func (s *Service) newWorker(leader *maintenance.Leader) *worker {
 // Run runs the pipelines and the periodic tasks.
 func (w *worker) Run(ctx context.Context) {
 	ctx = scheduler.WithClass(ctx, scheduler.ClassIngest)
+	defer func() { w.addQueuedRetries(-w.overflow.length.Load()) }()
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { w.runOfferPipeline(ctx) })

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -38,6 +40,7 @@ type Status struct {
 	Holds             []Hold
 
 	// ShippedCorrections says that every delete and edit that needs no body has been offered and answered.
+	// A removal among them may still await further offers: see MayHaveDeferredRemoval.
 	ShippedCorrections bool
 }
 
@@ -102,6 +105,16 @@ func (s *Shard) GetStatus() (Status, error) {
 		status.Shipped = state.Version.Epoch.GetEndVersion()
 	}
 	return status, nil
+}
+
+// MayHaveDeferredRemoval reports false if no deferred removal only awaits the offer of lower versions. Those have PriorityUrgent.
+func (s *Shard) MayHaveDeferredRemoval() (bool, error) {
+	const maxEntryCount = 4096
+	if s.GetDeferredCount() == 0 {
+		return false, nil
+	}
+	entries, err := s.ListDeferred(PriorityUrgent, 0, maxEntryCount)
+	return len(entries) == maxEntryCount || slices.ContainsFunc(entries, func(entry DirtyEntry) bool { return entry.Content == ContentDeleted }), err
 }
 
 // GetBacklogBytes returns Status.BacklogBytes without reading any row.

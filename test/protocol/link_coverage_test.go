@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 
 	"github.com/minio/minio-go/v7/pkg/signer"
@@ -77,7 +78,7 @@ func (c client) withSession(statements ...string) client {
 	c.t.Helper()
 	document := fmt.Sprintf(`{"Version": "2012-10-17", "Statement": [%s]}`, strings.Join(statements, ","))
 	form := url.Values{"Action": {"AssumeRole"}, "Version": {"2011-06-15"}, "Policy": {document}}.Encode()
-	request := require.Value(http.NewRequestWithContext(c.t.Context(), "POST", c.endpoint+"/", strings.NewReader(form)))
+	request := require.Value(http.NewRequestWithContext(c.t.Context(), http.MethodPost, c.endpoint+"/", strings.NewReader(form)))
 	request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
 	request.Header.Set("X-Amz-Content-Sha256", computeSHA256(form))
 	reply := c.sendRequest(signer.SignV4STS(*request, c.user.AccessKeyID, c.user.Secret, region)).expectStatus(200)
@@ -118,7 +119,7 @@ func checkSessionSelfCopyIsAuthorizedWithStoredTags(c client) {
 
 	publisher := c.withSession(`{"Effect": "Allow", "Action": "s3:*", "Resource": "*"}`,
 		`{"Effect": "Deny", "Action": ["s3:PutObject", "s3:PutObjectAcl"], "Resource": "*", "Condition": {"StringNotEquals": {"s3:RequestObjectTag/class": "public"}}}`)
-	publication := append(selfCopy, "x-amz-acl", "public-read", "x-amz-tagging", "class=public")
+	publication := slices.Concat(selfCopy, []string{"x-amz-acl", "public-read", "x-amz-tagging", "class=public"})
 	publisher.send("PUT", "key", "", publication...).expectStatus(403)
 	c.withUser(user{}).send("GET", "key", "").expectStatus(403)
 	publisher.send("PUT", "key", "", append(publication, "x-amz-tagging-directive", "REPLACE")...).expectStatus(200)

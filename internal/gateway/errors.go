@@ -103,7 +103,7 @@ func convertStatus(status shard.WriteStatus) error {
 		return ErrNoSuchUpload
 	case shard.StatusInvalidPart:
 		return ErrInvalidPart
-	case shard.StatusKeyUnsettled:
+	case shard.StatusKeyUnsettled, shard.StatusTooManyKeyEdits:
 		return ErrKeyUnsettled
 	case shard.StatusChangesMissing:
 		return errChangesMissing

@@ -13,12 +13,15 @@ import (
 var (
 	errTooManySelfCopies = fmt.Errorf("%w, and the key has been copied onto itself %d times since the failover", ErrKeyUnsettled, shard.MaxStaleSelfCopyCount)
 	errCopiedNullVersion = fmt.Errorf("%w, and the null version has been copied onto its key since the failover", ErrKeyUnsettled)
+	errTooManyKeyEdits   = fmt.Errorf("%w, and the key has %d edits since the failover that cannot be combined", ErrKeyUnsettled, shard.MaxKeyEditCount)
 	errUnconfirmedGrants = fmt.Errorf("%w, and those may revoke these grants. The bucket's owner can set them with x-amz-acl or x-amz-grant-* headers", ErrKeyUnsettled)
 )
 
 // convertStatus is the function of that name, with the reason for which a shard refuses write on an unsettled key.
 func (write *pendingWrite) convertStatus(status shard.WriteStatus) error {
 	switch {
+	case status == shard.StatusTooManyKeyEdits:
+		return errTooManyKeyEdits
 	case status != shard.StatusKeyUnsettled:
 		return convertStatus(status)
 	case write.Lock != nil:

@@ -10,7 +10,7 @@ import (
 
 const conversionInterval = time.Second
 
-// convertRecords adds the records that predate a shard's version summaries and its digest to them. It has work only once in a shard's life.
+// convertRecords adds the records that predate a shard's version summaries, its digest and its lifetime indexes to them. It has work only once in a shard's life.
 func (w *worker) convertRecords(ctx context.Context) error {
 	if w.options.GetConfiguration().ClusterVersion < release.VersionSettledKeys {
 		return nil
@@ -19,5 +19,8 @@ func (w *worker) convertRecords(ctx context.Context) error {
 	if err := commitPlannedCommands(ctx, w, w.Shard.PlanSummaries); err != nil {
 		return err
 	}
-	return commitPlannedCommands(ctx, w, w.Shard.PlanDigest)
+	if err := commitPlannedCommands(ctx, w, w.Shard.PlanDigest); err != nil || w.options.GetConfiguration().ClusterVersion < release.VersionRecoveryRules {
+		return err
+	}
+	return commitPlannedCommands(ctx, w, w.Shard.PlanLifetimeIndexes)
 }

@@ -12,6 +12,7 @@ func (w *worker) listTasks() []Task {
 		{"evict held copies", retentionInterval, (&heldEvictor{worker: w}).evictIfSpaceIsLow},
 		{"count the usage of buckets", usageInterval, w.countUsage},
 		{"summarize and digest the records of earlier releases", conversionInterval, w.convertRecords},
+		{"settle keys with long histories", keySliceInterval, w.settleLongHistories},
 		{"scan for bound edits", boundEditInterval, w.scanBoundEdits},
 		{"apply lifecycle rules", lifecycleInterval, (&lifecycleScanner{worker: w}).expireVersions},
 		{"abort abandoned uploads", uploadInterval, w.abortAbandonedUploads},

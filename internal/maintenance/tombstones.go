@@ -49,7 +49,17 @@ func (w *worker) collectTombstones(ctx context.Context) error {
 		if err := w.Commit(ctx, command); err != nil {
 			return err
 		}
+		if err := w.settleLongHistories(ctx); err != nil { // The next tombstone may await that.
+			return err
+		}
 	}
+}
+
+const keySliceInterval = time.Second
+
+// settleLongHistories finishes the settlements that were too long for the commands that began them.
+func (w *worker) settleLongHistories(ctx context.Context) error {
+	return commitPlannedCommands(scheduler.WithClass(ctx, scheduler.ClassMaintenance), w, w.Shard.PlanAnyKeySlice)
 }
 
 // defersTombstones reports whether the shard has just drained, while others have not. The drain has made all

@@ -99,6 +99,19 @@ func (w *worker) readReplacementTime() int64 {
 
 // mergeOffers commits the offers of merge that change anything, and returns the outcomes of all. data holds their bodies.
 func (w *worker) mergeOffers(ctx context.Context, received *header, merge *shard.Merge, data []byte) ([]byte, error) {
+	editedKeys := listEditedKeys(merge)
+	outcomes, err := w.commitOffers(ctx, received, merge, data)
+	if err == nil {
+		err = w.finishKeySlices(ctx, editedKeys)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return outcomes, nil
+}
+
+// commitOffers is mergeOffers without the slices that follow a key edit.
+func (w *worker) commitOffers(ctx context.Context, received *header, merge *shard.Merge, data []byte) ([]byte, error) {
 	w.counters.offersReceived.Add(uint64(len(merge.Offers)))
 	batch := &receivedBatch{merge: merge, outcomes: make([]byte, len(merge.Offers))}
 	if len(merge.Offers) > 0 {

@@ -4788,6 +4788,59 @@ func (z *ImportedVersion) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z IndexLifetimes) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt(o, z.RowLimit)
+	o = msgp.AppendUint64(o, z.ShortHistoryLength)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *IndexLifetimes) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.RowLimit, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RowLimit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ShortHistoryLength, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ShortHistoryLength")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z IndexLifetimes) Msgsize() (s int) {
+	s = 1 + msgp.IntSize + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *LockRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 6
@@ -7892,6 +7945,63 @@ func (z *SettleDeferred) Msgsize() (s int) {
 		s += z.Entries[za0001].Msgsize()
 	}
 	s += msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *SettleKeySlice) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Key.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Key")
+		return
+	}
+	o = msgp.AppendInt(o, z.RowLimit)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SettleKeySlice) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Key.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RowLimit, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RowLimit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *SettleKeySlice) Msgsize() (s int) {
+	s = 1 + z.Key.Msgsize() + msgp.IntSize
 	return
 }
 
@@ -13073,10 +13183,80 @@ func (z *sessionResult) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *settlementPass) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Last.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Last")
+		return
+	}
+	o, err = z.Stable.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Stable")
+		return
+	}
+	o = msgp.AppendBool(o, z.NeedsRepeat)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *settlementPass) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Last.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Last")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Stable.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Stable")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.NeedsRepeat, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NeedsRepeat")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *settlementPass) Msgsize() (s int) {
+	s = 1 + z.Last.Msgsize() + z.Stable.Msgsize() + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 35
-	o = append(o, 0xdc, 0x0, 0x23)
+	// array header, size 38
+	o = append(o, 0xdc, 0x0, 0x26)
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Version")
@@ -13206,6 +13386,9 @@ func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.KnownChanges.OvertakingEdits)
 	o = msgp.AppendInt64(o, z.KnownChanges.MissingChanges)
 	o = msgp.AppendInt64(o, z.KnownChanges.WrittenOffCeilings)
+	o = msgp.AppendBytes(o, z.LifetimesIndexedBelow)
+	o = msgp.AppendUint64(o, z.ShortHistoryLength)
+	o = msgp.AppendInt64(o, z.SettlementPassCount)
 	return
 }
 
@@ -13866,6 +14049,46 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0021 uint32
+		zb0021, bts, err = msgp.ReadBytesHeader(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LifetimesIndexedBelow")
+			return
+		}
+		if zb0021 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if z.LifetimesIndexedBelow == nil || uint32(cap(z.LifetimesIndexedBelow)) < zb0021 {
+			z.LifetimesIndexedBelow = make([]byte, zb0021)
+		} else {
+			z.LifetimesIndexedBelow = z.LifetimesIndexedBelow[:zb0021]
+		}
+		if uint32(len(bts)) < zb0021 {
+			err = msgp.ErrShortBytes
+			return
+		}
+		copy(z.LifetimesIndexedBelow, bts[:zb0021])
+		bts = bts[zb0021:]
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ShortHistoryLength, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ShortHistoryLength")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SettlementPassCount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SettlementPassCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -13896,7 +14119,7 @@ func (z *state) Msgsize() (s int) {
 	for za0004 := range z.BacklogStarts {
 		s += z.BacklogStarts[za0004].Msgsize()
 	}
-	s += 1 + z.Feed.HighestOffered.Msgsize() + z.Feed.PeerShipped.Msgsize() + 1 + msgp.Uint64Size + msgp.Int64Size + msgp.BytesPrefixSize + len(z.DigestedBelow) + 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
+	s += 1 + z.Feed.HighestOffered.Msgsize() + z.Feed.PeerShipped.Msgsize() + 1 + msgp.Uint64Size + msgp.Int64Size + msgp.BytesPrefixSize + len(z.DigestedBelow) + 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BytesPrefixSize + len(z.LifetimesIndexedBelow) + msgp.Uint64Size + msgp.Int64Size
 	return
 }
 

@@ -82,6 +82,9 @@ const (
 	kindEraseFeedEntries  commandKind = 69
 	kindRecordDelivery    commandKind = 70
 	kindRequeueTombstones commandKind = 85
+
+	kindIndexLifetimes commandKind = 95
+	kindSettleKeySlice commandKind = 96
 )
 
 func (*Write) getKind() commandKind                 { return kindWrite }
@@ -125,6 +128,8 @@ func (*DeleteRetained) getKind() commandKind        { return kindDeleteRetained 
 func (*MergePurgeHistory) getKind() commandKind     { return kindMergePurgeHistory }
 func (*AdoptUpload) getKind() commandKind           { return kindAdoptUpload }
 func (*EraseDrainedKeys) getKind() commandKind      { return kindEraseDrainedKeys }
+func (*IndexLifetimes) getKind() commandKind        { return kindIndexLifetimes }
+func (*SettleKeySlice) getKind() commandKind        { return kindSettleKeySlice }
 func (*DigestRecords) getKind() commandKind         { return kindDigestRecords }
 func (*SummarizeVersions) getKind() commandKind     { return kindSummarizeVersions }
 func (*ScanBoundEdits) getKind() commandKind        { return kindScanBoundEdits }
@@ -174,6 +179,8 @@ var commandConstructors = [...]func() Command{
 	kindMergePurgeHistory:     func() Command { return new(MergePurgeHistory) },
 	kindAdoptUpload:           func() Command { return new(AdoptUpload) },
 	kindEraseDrainedKeys:      func() Command { return new(EraseDrainedKeys) },
+	kindIndexLifetimes:        func() Command { return new(IndexLifetimes) },
+	kindSettleKeySlice:        func() Command { return new(SettleKeySlice) },
 	kindDigestRecords:         func() Command { return new(DigestRecords) },
 	kindSummarizeVersions:     func() Command { return new(SummarizeVersions) },
 	kindScanBoundEdits:        func() Command { return new(ScanBoundEdits) },

@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/base/codec"
@@ -152,6 +153,9 @@ func (tx *transaction) recordDate(key object.Key, record *object.Record) error {
 	return nil
 }
 
+// maxDatedRowCount is the number of rows of a long history that findLastDatedVersion reads.
+const maxDatedRowCount = 16
+
 // findLastDatedVersion returns the first record to get the latest second, among current and the deleted versions of key above it.
 // It considers every version while one that a drain has covered may have a date that the clock has not passed.
 func (tx *transaction) findLastDatedVersion(key object.Key, current *object.Record, now int64) (*object.Record, error) {
@@ -178,7 +182,17 @@ func (tx *transaction) findLastDatedVersion(key object.Key, current *object.Reco
 	if isHeadFirst := isKnown && summary.highest == summary.head; err != nil || (isHeadFirst && current.IsVisible() && !considersAll) {
 		return last, err // The scan would end at its first row.
 	}
-	err = tx.getView().scanStoredVersions(key, highestPosition, selectIfLater)
+	rowLimit := math.MaxInt
+	if summary.hasLifetimeIndex && tx.state.hasLifetimeIndexes() {
+		rowLimit = maxDatedRowCount
+	}
+	err = tx.getView().scanStoredVersions(key, highestPosition, func(rowKey []byte, stored *storedRecord) bool {
+		rowLimit--
+		return selectIfLater(rowKey, stored) && rowLimit > 0
+	})
+	if rowLimit == 0 && object.GetNextSecond(summary.latestDate) > object.GetNextSecond(last.GetDate().GetLatest()) {
+		last = &object.Record{Headers: object.Headers{ModifiedAt: summary.latestDate}} // It stands for the unread rows.
+	}
 	return last, err
 }
 

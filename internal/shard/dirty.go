@@ -119,15 +119,21 @@ func (tx *transaction) readDirtyEntry(position uint64) (DirtyEntry, error) {
 
 // updateDirty rewrites the page of the entry at position. ContentUnknown keeps its Content.
 func (tx *transaction) updateDirty(position uint64, size int64, content ContentChange) error {
+	return tx.rewriteDirty(position, func(entry *DirtyEntry) {
+		tx.getOrCreateCounters(entry.GetEpoch()).BacklogBytes += size - entry.Size
+		entry.Size, entry.Content = size, cmp.Or(content, entry.Content)
+	})
+}
+
+// rewriteDirty stores the entry at position after update has changed it.
+func (tx *transaction) rewriteDirty(position uint64, update func(*DirtyEntry)) error {
 	page, start := &tx.buffers.dirtyPage, getPageStart(position)
 	tx.savePage(page)
 	entries, err := readQueue[DirtyEntry](tx.batch, prefixDirty, start, min(start+queuePageLength, tx.state.Dirty.Tail))
 	if err != nil {
 		return err
 	}
-	entry := &entries[position-start]
-	tx.getOrCreateCounters(entry.GetEpoch()).BacklogBytes += size - entry.Size
-	entry.Size, entry.Content = size, cmp.Or(content, entry.Content)
+	update(&entries[position-start])
 	page.start, page.data = start, page.data[:0]
 	for index := range entries {
 		tx.appendToPage(page, &entries[index])

@@ -18,6 +18,8 @@ type keyChanges struct {
 	positions        []object.VersionID // Of named versions.
 	needsFullHistory bool               // Any version may be affected.
 	affectsEdits     bool               // A snapshot or the pending offers have changed, on which a self-copy or a target may depend.
+	editVersions     []object.Version   // Of key edits.
+	mayRestrictAll   bool               // An unknown change may have affected the restrictions of any version of a long history.
 	// summaryBefore, unless nil, is the object's summary before the changes. With positions, it often names rows that the present one does not.
 	summaryBefore *versionSummary
 }
@@ -34,6 +36,9 @@ func (c *keyChanges) recordChange(row *recordRow, record *object.Record) {
 		c.positions = append(c.positions, row.key.GetVersionID())
 	default:
 		c.needsFullHistory = true
+		if edit, isKeyEdit := row.key.ParseKeyEdit(); isKeyEdit {
+			c.editVersions = append(c.editVersions, edit.Version)
+		}
 	}
 }
 

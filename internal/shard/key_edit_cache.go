@@ -130,8 +130,30 @@ func (c *keyEditCache) findHiddenSince(source view, position object.VersionID) (
 		if c.scannedAbove = position; c.lowestOffered != (object.VersionID{}) {
 			c.scannedAbove = slices.MinFunc([]object.VersionID{position, c.lowestOffered}, object.VersionID.Compare)
 		}
-		c.hiding, err = source.listEarlierVersions(c.key, c.scannedAbove, from, c.getLatestReported())
+		c.hiding, err = c.listHidingVersions(source)
 		c.hasHiding = err == nil
 	}
 	return findEarliestAmong(c.hiding, position, from), err
+}
+
+// listHidingVersions returns the value of hiding. Of a long history, it has only the highest version that precedes each of reportedEdits.
+func (c *keyEditCache) listHidingVersions(source view) (hiding []object.VersionID, err error) {
+	isLong, err := source.hasLongHistory(c.key)
+	if err != nil {
+		return nil, err
+	}
+	if !isLong {
+		return source.listEarlierVersions(c.key, c.scannedAbove, c.reportedEdits[0].Version, c.getLatestReported())
+	}
+	for _, edit := range slices.Backward(c.reportedEdits) {
+		if len(hiding) > 0 && !hiding[len(hiding)-1].Version.After(edit.Version) {
+			continue
+		}
+		highest, err := source.listEarlierVersions(c.key, c.scannedAbove, edit.Version, edit.Version)
+		if err != nil || len(highest) == 0 {
+			return hiding, err
+		}
+		hiding = append(hiding, highest...)
+	}
+	return hiding, nil
 }

@@ -26,6 +26,8 @@ type keyEditIndex struct {
 	rowCount uint64 // The index is deleted with the last row.
 	// suffixes identify rows that exist, in ascending order. Each follows the object's unit prefix in the row key.
 	suffixes [][]byte
+	// lastGrant, unless zero, precedes the last edit that has ended a run of key edits without storing one. See endACLRun.
+	lastGrant object.Version
 }
 
 func makeKeyEditIndexKey(key object.Key) []byte {
@@ -49,11 +51,14 @@ func (i *keyEditIndex) searchSuffix(suffix []byte) (index int, found bool) {
 	return slices.BinarySearchFunc(i.suffixes, suffix, bytes.Compare)
 }
 
-// appendEncoding appends rowCount, and then each suffix after its length. The layout is part of the storage format.
+// appendEncoding appends rowCount, each suffix after its length, and any lastGrant after a zero. The layout is part of the storage format.
 func (i *keyEditIndex) appendEncoding(buffer []byte) []byte {
 	buffer = binary.AppendUvarint(buffer, i.rowCount)
 	for _, suffix := range i.suffixes {
 		buffer = append(binary.AppendUvarint(buffer, uint64(len(suffix))), suffix...)
+	}
+	if i.lastGrant != (object.Version{}) {
+		buffer = appendVersion(append(buffer, 0), i.lastGrant)
 	}
 	return buffer
 }
@@ -61,9 +66,13 @@ func (i *keyEditIndex) appendEncoding(buffer []byte) []byte {
 // decodeRow replaces i. Its suffixes share the memory of row.
 func (i *keyEditIndex) decodeRow(rowKey []byte, row rowstore.Row) error {
 	decoder := summaryDecoder{data: row.Value}
-	i.rowCount, i.suffixes = decoder.readInteger(), i.suffixes[:0]
+	i.rowCount, i.suffixes, i.lastGrant = decoder.readInteger(), i.suffixes[:0], object.Version{}
 	for len(decoder.data) > 0 && !decoder.isTruncated {
-		i.suffixes = append(i.suffixes, decoder.readBytes())
+		if suffix := decoder.readBytes(); len(suffix) > 0 {
+			i.suffixes = append(i.suffixes, suffix)
+		} else {
+			i.lastGrant = decoder.readVersion()
+		}
 	}
 	if decoder.isTruncated {
 		return fmt.Errorf("decode row %q: %x is not a key edit index", rowKey, row.Value)
@@ -102,9 +111,13 @@ func (tx *transaction) updateKeyEditIndex(row *recordRow, exists bool) error {
 		tx.batch.Delete(rowKey)
 		return nil
 	}
-	tx.buffers.value = edits.appendEncoding(tx.buffers.value[:0])
-	tx.batch.Set(rowKey, tx.buffers.value, rowstore.Body{})
+	tx.storeKeyEditIndex(rowKey, &edits)
 	return nil
+}
+
+func (tx *transaction) storeKeyEditIndex(rowKey []byte, index *keyEditIndex) {
+	tx.buffers.value = index.appendEncoding(tx.buffers.value[:0])
+	tx.batch.Set(rowKey, tx.buffers.value, rowstore.Body{})
 }
 
 // removeKeyEdit deletes the row of key, a key edit, if it exists. It has no content, so nothing else counts it.

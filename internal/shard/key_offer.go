@@ -133,7 +133,7 @@ func (v view) listEarlierVersions(key object.Key, position object.VersionID, fro
 	if first.Compare(position) <= 0 {
 		return nil, nil
 	}
-	rows, err := v.openVersionRows(key, first, position)
+	rows, err := v.openVisibleRows(key, first, position)
 	if err != nil {
 		return nil, err
 	}

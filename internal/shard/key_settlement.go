@@ -102,7 +102,7 @@ func (tx *transaction) storeIfChanged(key object.Key, stored, record *object.Rec
 
 // settleKey derives the effect of an object's key edits and implicit delete marker. It merges the stable edits into the versions, and removes them.
 func (tx *transaction) settleKey(key object.Key) error {
-	return tx.settleChanges(key, keyChanges{needsFullHistory: true}, nil)
+	return tx.settleChanges(key, keyChanges{needsFullHistory: true, mayRestrictAll: true}, nil)
 }
 
 // settleChanges is settleKey for an object that has had only the given changes. It skips the versions that they cannot affect.
@@ -113,7 +113,16 @@ func (tx *transaction) settleChanges(key object.Key, changes keyChanges, cache *
 	if isUnsettled, err := cached.isUnsettled(key); err != nil || !isUnsettled {
 		return err
 	}
+	if isLong, err := source.hasLongHistory(key); isLong || err != nil {
+		if cached.getEditCache(key).discardRows(); err == nil {
+			_, err = tx.settleLongHistory(key, changes, rowSelection{})
+		}
+		return err
+	}
 	edits, legacySnapshots, err := cached.getEditCache(key).takeKeyEdits(source)
+	if err == nil && len(changes.editVersions) > 0 {
+		edits, _, err = tx.removeRedundantEdits(key, edits, false)
+	}
 	pending := new(pendingUnit)
 	if err == nil && tx.state.PendingCount > 0 {
 		pending, err = source.loadPending(key)
@@ -132,34 +141,9 @@ func (tx *transaction) settleChanges(key object.Key, changes keyChanges, cache *
 	if err != nil {
 		return err
 	}
-	for _, past := range history.orderNullVersions() {
-		if err := tx.storeMetadata(past.key, &past.record); err != nil {
-			return err
-		}
-	}
-	if err := tx.settlePastMarkers(history); err != nil {
-		return err
-	}
-	if err := tx.settleImplicitMarker(history); err != nil {
-		return err
-	}
-	history.assignTargets(edits, tx.state.Stable)
-	snapshots, err := source.appendSourceSnapshots(slices.Clone(legacySnapshots), history, edits)
+	tree, err := tx.settleHistory(history, edits, legacySnapshots, stableCount)
 	if err != nil {
 		return err
-	}
-	tree := buildEditTree(edits)
-	for index, edit := range edits {
-		if edit.isSelfCopy() {
-			if err := tx.settleCopySource(history, tree, snapshots, index, min(stableCount, index)); err != nil {
-				return err
-			}
-		}
-	}
-	for _, past := range history.versions {
-		if err := tx.settleVersion(past, tree, stableCount); err != nil {
-			return err
-		}
 	}
 	if err := tx.settleSnapshots(history, tree, legacySnapshots, stableCount); err != nil {
 		return err
@@ -172,33 +156,70 @@ func (tx *transaction) settleChanges(key object.Key, changes keyChanges, cache *
 	return nil
 }
 
-// settleKeys calls settleKey once for each run of keys that belong to one object.
+// settleHistory derives the effect of edits on the versions in history, and merges the first stableCount into them. It returns the tree of edits.
+func (tx *transaction) settleHistory(history keyHistory, edits, legacySnapshots keyEdits, stableCount int) (*editTree, error) {
+	for _, past := range history.orderNullVersions() {
+		if err := tx.storeMetadata(past.key, &past.record); err != nil {
+			return nil, err
+		}
+	}
+	if err := tx.settlePastMarkers(history); err != nil {
+		return nil, err
+	}
+	if err := tx.settleImplicitMarker(history); err != nil {
+		return nil, err
+	}
+	history.assignTargets(edits, tx.state.Stable)
+	snapshots, err := tx.getView().appendSourceSnapshots(slices.Clone(legacySnapshots), history, edits)
+	if err != nil {
+		return nil, err
+	}
+	tree := buildEditTree(edits)
+	for index, edit := range edits {
+		if edit.isSelfCopy() {
+			if err := tx.settleCopySource(history, tree, snapshots, index, min(stableCount, index)); err != nil {
+				return nil, err
+			}
+		}
+	}
+	for _, past := range history.versions {
+		if err := tx.settleVersion(past, tree, stableCount); err != nil {
+			return nil, err
+		}
+	}
+	return tree, nil
+}
+
+// settleKeys calls settleRecords once for each run of keys that belong to one object.
 func (tx *transaction) settleKeys(keys []object.Key) error {
-	for index, key := range keys {
-		if key = key.GetObjectKey(); index == 0 || key != keys[index-1].GetObjectKey() {
-			if err := tx.settleKey(key); err != nil {
+	for start, end := 0, 1; end <= len(keys); end++ {
+		if end == len(keys) || keys[end].GetObjectKey() != keys[start].GetObjectKey() {
+			if err := tx.settleRecords(keys[start:end]); err != nil {
 				return err
 			}
+			start = end
 		}
 	}
 	return nil
 }
 
 // settleStableEdits must precede the collection of entries, because an edit's target depends on the tombstones that are later than the edit.
-func (tx *transaction) settleStableEdits(entries []tombstoneEntry) error {
+// It returns the entries before the first whose object awaits a settlementPass.
+func (tx *transaction) settleStableEdits(entries []tombstoneEntry) ([]tombstoneEntry, error) {
 	if !tx.state.mayHaveSentinels() {
-		return nil
+		return entries, nil
 	}
 	isSettled := map[object.Key]bool{}
-	for _, entry := range entries {
+	for index, entry := range entries {
 		if key := entry.Key.GetObjectKey(); !isSettled[key] && !entry.Version.After(tx.state.Stable) {
-			if err := tx.settleKey(key); err != nil {
-				return err
+			hasOwnEntry := slices.ContainsFunc(entries[index:], func(other tombstoneEntry) bool { return other.Key == key })
+			if mayCollect, err := tx.settleBeforeCollection(key, hasOwnEntry); err != nil || !mayCollect {
+				return entries[:index], err
 			}
 			isSettled[key] = true
 		}
 	}
-	return nil
+	return entries, nil
 }
 
 // settleVersion merges the first stableCount of edits into a version, and derives the others.
@@ -232,7 +253,8 @@ func (t *editTree) hasWithdrawnAuthority(version *object.Record, position object
 		return false
 	}
 	authorities := t.edits[t.edits.countThrough(stored.Found.GetPrevious()):t.edits.countThrough(stored.Found)]
-	if !slices.ContainsFunc(authorities, func(edit *keyEdit) bool { return !edit.isPending }) {
+	mayBeCoalesced := slices.ContainsFunc(t.edits, func(edit *keyEdit) bool { return edit.writesACL() && edit.followsInRun(stored.Found) })
+	if !mayBeCoalesced && !slices.ContainsFunc(authorities, func(edit *keyEdit) bool { return !edit.isPending }) {
 		return false
 	}
 	edited := *version

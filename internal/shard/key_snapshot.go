@@ -129,7 +129,12 @@ func (tx *transaction) settleSnapshots(history keyHistory, tree *editTree, legac
 	if err != nil {
 		return err
 	}
-	snapshots = append(snapshots, legacySnapshots...)
+	return tx.mergeIntoSnapshots(history, tree, append(snapshots, legacySnapshots...), stableCount)
+}
+
+// mergeIntoSnapshots is settleSnapshots for the given ones.
+func (tx *transaction) mergeIntoSnapshots(history keyHistory, tree *editTree, snapshots keyEdits, stableCount int) error {
+	key := history.nullRow.key
 	if lowestNull := snapshots.findLowestNullPosition(); lowestNull != (object.VersionID{}) {
 		for _, edit := range tree.edits { // As in assignTargets, the history may lack that version.
 			edit.target = cmp.Or(edit.target, lowestNull)

@@ -20,7 +20,13 @@ func (p *unitPlan) deriveKeyEdits(source view, record *object.Record) error {
 			removals[offer.Key] = p.merged[index].Content.Version
 		}
 	}
-	history, err := source.loadHistory(key, edits, removals, p.offers)
+	var history keyHistory
+	isLong, err := source.hasLongHistory(key)
+	if isLong {
+		history, err = source.loadIndexedHistory(key, edits, nil, []object.VersionID{position}, removals, p.offers)
+	} else if err == nil {
+		history, err = source.loadHistory(key, edits, removals, p.offers)
+	}
 	if err != nil {
 		return err
 	}

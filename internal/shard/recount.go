@@ -92,6 +92,7 @@ func (r *recount) loadState(rows rowReader) error {
 	for kind := range kindWrittenOffCeiling + 1 {
 		r.addStored(stateKey, kind.getCounterName(), *r.state.KnownChanges.selectCount(kind))
 	}
+	r.addStored(stateKey, "SettlementPassCount", r.state.SettlementPassCount)
 	r.addStored(stateKey, "DeferredCount", int64(r.state.DeferredCount))
 	r.addStored(prefixSummaryKey, "UnsweptCount", r.state.prefixes.UnsweptCount)
 	for _, retention := range r.state.Retention {
@@ -130,6 +131,10 @@ func (r *recount) countRow(rowKey []byte, row rowstore.Row) (err error) {
 		err = cmp.Or(err, r.countVersion(rowKey, &stored.Record), r.countKeyEdit(rowKey))
 	case prefixKeyEditIndex:
 		err = r.countKeyEditIndex(rowKey, row)
+	case prefixLifetimeNode:
+		err = r.countLifetimeNode(rowKey, row)
+	case prefixSettlementPass:
+		r.addRecomputed(stateKey, "SettlementPassCount", 1)
 	case prefixNullIndex:
 		r.addStored(rowKey, "the row count", 1)
 	case prefixVersionSummary:

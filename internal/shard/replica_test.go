@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"errors"
+	"flag"
 	"log/slog"
 	"slices"
 
@@ -26,6 +27,8 @@ type testingT interface {
 
 var testKey = object.Key{Bucket: 1, Name: "photo"}
 
+var testShortHistoryLength = flag.Uint64("history.short", shortHistoryLength, "the number of rows above which the history of a key is long")
+
 // testReplica is a shard on a real log and row store, without Raft.
 type testReplica struct {
 	*Shard
@@ -35,9 +38,18 @@ type testReplica struct {
 	violation error // Of an invariant. It fails the test after its batch, so that the counters are complete.
 
 	ignoresInvariants bool
+	rowBudget         *testRowBudget // May be nil.
+	defersKeySlices   bool           // Otherwise run finishes each settlementPass.
 }
 
 func newTestReplica(t testingT, cluster topology.Site) *testReplica {
+	replica := newUnindexedReplica(t, cluster)
+	replica.run(&IndexLifetimes{RowLimit: maxConversionLength, ShortHistoryLength: *testShortHistoryLength})
+	return replica
+}
+
+// newUnindexedReplica returns a replica as it is before release.VersionRecoveryRules.
+func newUnindexedReplica(t testingT, cluster topology.Site) *testReplica {
 	replica := newUnsummarizedReplica(t, cluster)
 	replica.summarizeVersions()
 	replica.run(require.Value(replica.PlanDigest()))
@@ -82,7 +94,18 @@ func (r *testReplica) run(command Command, bodies ...[]byte) any {
 	if write, isWrite := command.(*Write); !isWrite || write.Operation != operationCreateLocalUpload { // That one is only replayed.
 		require.NoError(r.t, ValidateCommand(encoded, release.MaxClusterVersion))
 	}
-	return r.runBatch(encoded)[0].Result
+	result := r.runBatch(encoded)[0].Result
+	if !r.defersKeySlices {
+		r.finishKeySlices()
+	}
+	return result
+}
+
+func (r *testReplica) finishKeySlices() {
+	for command := require.Value(r.PlanAnyKeySlice()); command != nil; command = require.Value(r.PlanAnyKeySlice()) {
+		command.RowLimit = int(r.state.ShortHistoryLength)
+		r.runBatch(EncodeCommand(command))
+	}
 }
 
 // runBatch applies encoded commands in one batch.
@@ -94,7 +117,7 @@ func (r *testReplica) runBatch(encoded ...[]byte) (commands []multiraft.Command)
 	batch := r.table.Load().NewBatch()
 	func() {
 		defer func() { require.NoError(r.t, batch.Commit()) }() // An open batch would block the cleanup of a failed test.
-		require.NoError(r.t, r.Apply(batch, commands))
+		r.checkRowBudget(func() { require.NoError(r.t, r.Apply(batch, commands)) })
 	}()
 	r.Publish()
 	if !r.ignoresInvariants {

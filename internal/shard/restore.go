@@ -75,10 +75,7 @@ func (a *ApplyCollectedDeletes) apply(tx *transaction) (any, error) {
 func (a *ApplyCollectedDeletes) applyToRecord(tx *transaction, key object.Key) error {
 	// The peer's copy has brought the effect of such an edit. The tombstones that would show its target are gone.
 	if edit, isKeyEdit := key.ParseKeyEdit(); isKeyEdit && !edit.Version.After(a.Stable) {
-		if err := tx.removeKeyEdit(key); err != nil {
-			return err
-		}
-		return nil
+		return tx.discardKeyEdit(key.GetObjectKey(), edit)
 	}
 	row, err := tx.loadRecord(key)
 	// A prefix tombstone is not visible. At a higher version, it would delete later objects.

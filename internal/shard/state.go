@@ -69,7 +69,10 @@ type state struct {
 	Digest        Digest
 	DigestedBelow []byte // Digest covers the records below this row key. It is replaced, never modified.
 
-	KnownChanges knownChangeCounts
+	KnownChanges          knownChangeCounts
+	LifetimesIndexedBelow []byte // Each lifetimeIndex covers the records below this row key. It is replaced, never modified.
+	ShortHistoryLength    uint64 // Zero before the first IndexLifetimes.
+	SettlementPassCount   int64  // The number of objects with a settlementPass.
 
 	prefixes prefixSummary `msg:"-"` // It rarely changes, so it has a row of its own.
 }

@@ -57,7 +57,7 @@ func (c *CollectTombstones) apply(tx *transaction) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := tx.settleStableEdits(entries); err != nil {
+	if entries, err = tx.settleStableEdits(entries); err != nil {
 		return nil, err
 	}
 	for _, entry := range entries {

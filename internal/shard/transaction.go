@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/tinylib/msgp/msgp"
 
@@ -77,7 +78,17 @@ func getValue(reader rowReader, key []byte, value msgp.Unmarshaler) (bool, error
 	return true, decodeValue(key, row, value)
 }
 
+// rowReadCounter is nil except in the tests that bound the rows of a command. It counts the decoded rows of all shards.
+var rowReadCounter atomic.Pointer[atomic.Int64]
+
+func observeRowRead() {
+	if counter := rowReadCounter.Load(); counter != nil {
+		counter.Add(1)
+	}
+}
+
 func decodeValue(key []byte, row rowstore.Row, value msgp.Unmarshaler) error {
+	observeRowRead()
 	if _, err := value.UnmarshalMsg(row.Value); err != nil {
 		return fmt.Errorf("decode row %q: %w", key, err)
 	}

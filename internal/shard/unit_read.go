@@ -2,7 +2,6 @@ package shard
 
 import (
 	"errors"
-	"math"
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/object"
@@ -16,6 +15,9 @@ import (
 
 // maxUnitSize bounds the encoded size of the key edits, and of the versions, that AppendUnit adds to the requested offers.
 const maxUnitSize = 256 << 10
+
+// maxUnitEditRows bounds the key edits that AppendUnit reads, of which the shipped ones add nothing to its size. The snapshots come last.
+const maxUnitEditRows = 2048
 
 // Unit marks Merge.Offers[Start:End] as the records of one object.
 type Unit struct {
@@ -158,7 +160,7 @@ func (r *unitReader) addKeyEdits() (last object.Key, err error) {
 	if _, found, err := r.source.rows.Get(makeRecordKey(sentinel)); !found {
 		return last, err
 	}
-	return r.addRange(makeFollowingKey(sentinel), makePrefixEnd(r.Key.MakeUnitPrefix(object.NamespaceKeyEdits)), math.MaxInt)
+	return r.addRange(makeFollowingKey(sentinel), makePrefixEnd(r.Key.MakeUnitPrefix(object.NamespaceKeyEdits)), maxUnitEditRows)
 }
 
 // addNamedVersions is addRange for the versions. It returns Unit.Floor.

@@ -14,7 +14,11 @@ import (
 // deferUnreadTargets defers the offers that could let a key edit reach a version beneath floor that is not its target.
 // edits holds the versions of the stored and the offered key edits, in ascending order.
 func (p *unitPlan) deferUnreadTargets(source view, floor object.VersionID, edits []object.Version) error {
+	effects := slices.Clone(p.effects)
 	if err := p.deferChangesBeforeEdits(source, floor, edits); err != nil {
+		return err
+	}
+	if err := p.releaseHiddenRemovals(source, effects, edits); err != nil {
 		return err
 	}
 	firstKnown, err := p.findFirstEditWithKnownTarget(source, floor, edits)
@@ -120,7 +124,11 @@ func (p *unitPlan) findKnownTarget(source view, floor object.VersionID, edit obj
 		isRemoved[p.offers[index].Key] = !merged.IsVisible()
 	}
 	key := p.offers[0].Key.GetObjectKey()
-	err = source.scanStoredVersions(key, object.VersionID{Version: edit}, func(rowKey []byte, stored *storedRecord) bool {
+	rows, err := source.openVisibleRows(key, object.VersionID{Version: edit}, object.CurrentVersionID)
+	if err != nil {
+		return target, err
+	}
+	err = scanIterator(rows, func(rowKey []byte, stored *storedRecord) bool {
 		if stored.Record.IsVisible() && edit.After(stored.Record.Content.Version) && !isRemoved[decodeRecordKey(rowKey)] {
 			target = stored.Record.GetPosition()
 		}

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"errors"
+	"math"
 
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
@@ -25,13 +26,18 @@ func (tx *transaction) updateNullIndex(summary *versionSummary, key object.Key, 
 }
 
 // listNullTombstones returns the positions of the tombstones of null versions of the object key. It requires state.hasSummaries.
-func (v view) listNullTombstones(key object.Key) (positions []object.VersionID, err error) {
-	rows, err := v.rows.NewIterator(makeNullIndexKey(key.MakeVersionKey(highestPosition)), makeNullIndexKey(key.MakeVersionKey(object.CurrentVersionID)))
+func (v view) listNullTombstones(key object.Key) ([]object.VersionID, error) {
+	return v.listFirstNullTombstones(key, highestPosition, math.MaxInt)
+}
+
+// listFirstNullTombstones is listNullTombstones for the first limit positions at or beneath highest.
+func (v view) listFirstNullTombstones(key object.Key, highest object.VersionID, limit int) (positions []object.VersionID, err error) {
+	rows, err := v.rows.NewIterator(makeNullIndexKey(key.MakeVersionKey(highest)), makeNullIndexKey(key.MakeVersionKey(object.CurrentVersionID)))
 	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, rows.Close()) }()
-	for isValid := rows.First(); isValid; isValid = rows.Next() {
+	for isValid := rows.First(); isValid && len(positions) < limit; isValid = rows.Next() {
 		positions = append(positions, decodeRecordKey(rows.Key()).GetVersionID())
 	}
 	return positions, nil

@@ -156,6 +156,9 @@ func (s *Shard) scanNamedVersions(source cursorSource, key object.Key, visit fun
 
 // scanVersionRows is scanNamedVersions for the versions beneath above, with an iterator.
 func (s *Shard) scanVersionRows(source cursorSource, key object.Key, above object.VersionID, visit func(*object.Record) bool) error {
+	if isLong, err := source.hasLongHistory(key); isLong || err != nil {
+		return cmp.Or(err, source.scanIndexedVersions(key, above, visit))
+	}
 	first := makeFollowingKey(key.MakeVersionKey(above))
 	cursor, err := s.openCursor(source, first, key.MakeVersionKey(object.CurrentVersionID))
 	if err != nil {

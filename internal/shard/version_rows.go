@@ -34,7 +34,8 @@ type versionRows struct {
 	highest, end object.VersionID
 	summary      versionSummary
 	hasSummary   bool
-	changes      keyChanges // Empty, or the latest changes to the rows.
+	changes      keyChanges     // Empty, or the latest changes to the rows.
+	visibleIndex *lifetimeIndex // Unless nil, it selects the rows that are stored as visible.
 
 	position object.VersionID // These describe the current row.
 	rowKey   []byte
@@ -53,6 +54,15 @@ func (v view) openVersionRows(key object.Key, highest, end object.VersionID) (_ 
 	return r, err
 }
 
+// openVisibleRows is openVersionRows for a caller that ignores tombstones. It skips those of a long history.
+func (v view) openVisibleRows(key object.Key, highest, end object.VersionID) (*versionRows, error) {
+	r, err := v.openVersionRows(key, highest, end)
+	if r.summary.hasLifetimeIndex && v.state.hasLifetimeIndexes() {
+		r.visibleIndex = openLifetimeIndex(v.rows, key)
+	}
+	return r, err
+}
+
 // scanStoredVersions is scanValues for the rows of the object key at or beneath position highest.
 func (v view) scanStoredVersions(key object.Key, highest object.VersionID, visit func(rowKey []byte, stored *storedRecord) bool) error {
 	rows, err := v.openVersionRows(key, highest, object.CurrentVersionID)
@@ -66,6 +76,9 @@ func (r *versionRows) First() bool { return r.seekPosition(r.highest) }
 
 // seekPosition moves to the highest row at or beneath position, which must not be above that of First.
 func (r *versionRows) seekPosition(position object.VersionID) bool {
+	if r.visibleIndex != nil {
+		return r.moveBeneath(position, true)
+	}
 	if r.hasSummary && r.summary.mayHaveRow(position) && r.loadRow(position) {
 		return true
 	}
@@ -91,6 +104,10 @@ func (r *versionRows) loadRow(position object.VersionID) (found bool) {
 
 // moveBeneath moves to the highest row beneath position, or at it if includesPosition is set.
 func (r *versionRows) moveBeneath(position object.VersionID, includesPosition bool) bool {
+	if r.visibleIndex != nil && r.err == nil {
+		position, r.err = r.visibleIndex.findPosition(position, includesPosition, beforeHighestVersion)
+		return r.loadRow(position)
+	}
 	for r.hasSummary {
 		next, isKnown := r.summary.findNextPosition(position)
 		if !isKnown {

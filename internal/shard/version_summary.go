@@ -29,6 +29,7 @@ type versionSummary struct {
 	rowCount         uint64           // Tombstones included. The summary is deleted with the last row.
 	latestDate       int64            // In Unix milliseconds. See getLatestDate; no row has a later one.
 	mayHaveNullIndex bool             // If it is false, no row has one in prefixNullIndex.
+	hasLifetimeIndex bool             // See hasLongHistory.
 	// recent[:recentCount] are rows with their latest versions. No other row has a register above latestOfOthers.
 	latestOfOthers object.Version
 	recentCount    int
@@ -156,6 +157,7 @@ func appendVersionID(buffer []byte, id object.VersionID) []byte {
 const (
 	summaryMayHaveNullIndex = 1 << iota
 	summaryHasGap
+	summaryHasLifetimeIndex
 )
 
 // appendEncoding appends the fields as unsigned varints. The layout is part of the storage format.
@@ -165,6 +167,9 @@ func (s *versionSummary) appendEncoding(buffer []byte) []byte {
 	var flags byte
 	if s.mayHaveNullIndex {
 		flags = summaryMayHaveNullIndex
+	}
+	if s.hasLifetimeIndex {
+		flags |= summaryHasLifetimeIndex
 	}
 	if s.isListed() {
 		buffer = append(buffer, flags)
@@ -209,6 +214,7 @@ func (s *versionSummary) decodeRow(rowKey []byte, row rowstore.Row) error {
 	s.head, s.highest = decoder.readVersionID(), decoder.readVersionID()
 	s.rowCount, s.latestDate, s.latestOfOthers = decoder.readInteger(), int64(decoder.readInteger()), decoder.readVersion()
 	flags := decoder.readInteger()
+	s.hasLifetimeIndex = flags&summaryHasLifetimeIndex != 0
 	if s.mayHaveNullIndex, s.gap = flags&summaryMayHaveNullIndex != 0, (positionGap{}); flags&summaryHasGap != 0 {
 		s.gap = positionGap{low: decoder.readVersionID(), high: decoder.readVersionID()}
 	}
@@ -271,8 +277,14 @@ func (tx *transaction) updateSummary(row *recordRow, stored *object.Record) erro
 	if !row.exists {
 		summary.countNewRow(id)
 	}
+	staysVisible := row.exists && stored != nil && stored.IsVisible() && stored.Content.Version == row.storedVersion
 	row.exists = stored != nil
 	tx.updateNullIndex(summary, row.key, stored)
+	if !staysVisible {
+		if err := tx.updateLifetimeIndex(summary, row.key, stored); err != nil {
+			return err
+		}
+	}
 	hasOtherRows := summary.rowCount > 1
 	switch {
 	case stored != nil:

@@ -43,6 +43,9 @@ func (r *recount) countVersion(rowKey []byte, record *object.Record) error {
 	if id.Compare(summary.highest) > 0 || (id.Compare(summary.head) > 0 && shown.IsVisible()) {
 		r.addRecomputed(summaryKey, "the number of rows above highest, or visible above head,", 1)
 	}
+	if isLong := summary.hasLifetimeIndex || summary.rowCount > r.state.ShortHistoryLength; isLong && r.state.hasLifetimeIndexes() && getLifetimeEnd(key, record) != (object.Version{}) {
+		r.addRecomputed(summaryKey, "the number of rows in the lifetime index", 1)
+	}
 	if !summary.mayHaveRow(id) {
 		r.addRecomputed(summaryKey, "the number of rows that mayHaveRow denies", 1)
 	}

@@ -36,6 +36,9 @@ func (w *Write) changeVersion(tx *transaction, result *WriteResult) (status Writ
 	if w.mustAwaitSettlement(tx, &row.Record) {
 		return StatusKeyUnsettled, nil
 	}
+	if status, err := w.checkKeyEditCount(tx, row); err != nil || status != StatusApplied {
+		return status, err
+	}
 	result.Target = new(row.Record.Content.GetVersionInfo())
 	if w.Key.IsVersion() { // It may be missing, or have yet to drain.
 		id := w.Key.GetVersionID()

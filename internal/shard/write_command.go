@@ -142,6 +142,7 @@ const (
 	StatusLocked             // A retention or a legal hold forbids the write.
 	StatusCustomerKeyMissing // An edit of the headers found an object.Envelope that the gateway has not seen.
 	StatusChangesMissing     // A removal would uncover a version that an unmerged change may have outdated.
+	StatusTooManyKeyEdits    // The write must wait until its key has fewer than MaxKeyEditCount key edits.
 )
 
 // WriteResult is the result of a Write.

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"fmt"
 	"net/http"
 	"slices"
 	"testing"
@@ -9,7 +8,6 @@ import (
 
 	"github.com/epochstore/epochstore/internal/admin"
 	"github.com/epochstore/epochstore/internal/gateway"
-	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/tools/chaos"
 	"github.com/epochstore/epochstore/internal/tools/s3client"
@@ -237,10 +235,8 @@ func TestEditsOfAVersionedKeyShareTheirBacklogEntries(t *testing.T) {
 		for range 20 {
 			f.putWithACL(topology.ClusterB, s3client.Request{Key: "photo", Query: "acl="}, "private")
 		}
-		var violation error
-		if count := require.Value(f.admin.GetDrainReport(f.t.Context(), 2, 0)).BacklogObjects; count > 2 {
-			violation = fmt.Errorf("the edits of one key have %d backlog entries", count)
+		if count := require.Value(f.admin.GetDrainReport(f.t.Context(), 2, 0)).BacklogObjects; count > 3 {
+			f.t.Errorf("the edits of one key have %d backlog entries, expected those of the version, the first edit and the last", count)
 		}
-		knownbug.ExpectFailure(f.t, "hist-08", violation)
 	})
 }

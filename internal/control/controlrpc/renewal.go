@@ -114,7 +114,7 @@ func (c *Client) listOtherClusterNodes() []topology.NodeID {
 // probeVoters adopts the newest Configuration of the control voters and of others. If a quorum answers, the
 // node is not isolated and lacks only a leader, so requests keep waiting for the lease.
 func (c *Client) probeVoters(ctx context.Context, others ...topology.NodeID) (hasQuorum bool) {
-	answered := c.Exchange(ctx, append(control.SubtractNodes(c.GetConfiguration().ListPossibleVoters(), others), others...), nil)
+	answered := c.synchronizeConfigurations(ctx, append(control.SubtractNodes(c.GetConfiguration().ListPossibleVoters(), others), others...))
 	if !c.GetConfiguration().HasControlQuorum(answered) {
 		return false
 	}
@@ -126,6 +126,20 @@ func (c *Client) probeVoters(ctx context.Context, others ...topology.NodeID) (ha
 		}
 	})
 	return true
+}
+
+// synchronizeConfigurations is Exchange that also offers this node's Configuration to those of nodes that have an older one.
+// They may know no running member that has it, and without a leader nobody else tells them who the voters are.
+func (c *Client) synchronizeConfigurations(ctx context.Context, nodes []topology.NodeID) []topology.NodeID {
+	exchange, cancel := context.WithTimeout(ctx, exchangeTimeout)
+	defer cancel()
+	return CallNodes(nodes, func(node topology.NodeID) error {
+		response, err := c.callExchange(exchange, node, nil)
+		if known := c.GetConfiguration(); err == nil && response.Revision < known.Revision && !c.isSuperseded() {
+			c.goroutines.Go(func() { c.Exchange(ctx, []topology.NodeID{node}, known) })
+		}
+		return err
+	})
 }
 
 // renewal is a linearizable read that carried the node's report.

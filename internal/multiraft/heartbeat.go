@@ -22,6 +22,7 @@ type heartbeatFields struct {
 	shortage     segmentlog.Shortage
 	// isFillingDisk is segmentlog.Log.IsFillingDisk.
 	isFillingDisk bool
+	linkPenalty   LinkPenalty // It needs release.VersionRecoveryRules.
 	// requestsLeadership is set by the preferred leader if the present one is slow. That
 	// node may not know it yet, because it stores a configuration before it acts on it.
 	requestsLeadership bool
@@ -45,6 +46,7 @@ func (r *replica) sendHeartbeatResponse(to topology.NodeID, message *raftpb.Mess
 		exportIndex:        r.group.host.exports.getOldestIndex(r.group.id),
 		shortage:           r.group.host.options.Log.GetSpace().GetShortage(),
 		isFillingDisk:      r.group.host.options.Log.IsFillingDisk(),
+		linkPenalty:        r.getLinkPenalty(),
 		requestsLeadership: r.isPreferredLeader() && r.isSlow(to),
 	}
 	if message.Term == r.heartbeat.term {

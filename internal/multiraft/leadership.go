@@ -60,6 +60,8 @@ type follower struct {
 	wasAbsent        bool             // An earlier leader reported it absent, and it has not answered this one.
 	leaseExpiry      time.Duration    // The read lease that its last response supports.
 	gate             voterGate
+	comparison       penaltyComparison
+	health           peerHealth
 	lastAppendTick   int
 	lastMatch        uint64 // progress.Match as of updateGroupProgress.
 	streamingEndTick int
@@ -160,6 +162,8 @@ func (r *replica) tickLeadership() {
 	leader.followerShortage = r.findFollowerShortage()
 	r.group.isFollowerFillingDisk.Store(r.hasFollowerFillingDisk())
 	r.recordAbsences()
+	r.observePeers()
+	r.compareLinkPenalties()
 	r.reportCommitLatencies()
 	r.updateExclusions()
 	r.observeCommitDelay()
@@ -169,7 +173,10 @@ func (r *replica) tickLeadership() {
 		r.convergeMembership()
 		r.convergeLeadership()
 	}
-	if published := r.group.status.Load(); published.followerShortage != leader.followerShortage || !slices.Equal(published.TargetVoters, r.getTargetVoters()) {
+	published := r.group.status.Load()
+	laggingVoters, silentLearners := r.listUnhealthyPeers()
+	hasHealthChanged := !slices.Equal(published.LaggingVoters, laggingVoters) || !slices.Equal(published.SilentLearners, silentLearners)
+	if hasHealthChanged || published.followerShortage != leader.followerShortage || !slices.Equal(published.TargetVoters, r.getTargetVoters()) {
 		r.publishStatus()
 	}
 }
@@ -230,18 +237,23 @@ func (r *replica) listTransferTargets() []topology.NodeID {
 	switch {
 	case r.applied.membership.isOutgoing(r.self):
 		return r.applied.membership.voters
-	case (isStalled && !r.isQuorumSlow()) || r.isLeaving() || r.isHandingOff():
-		return r.desiredVoters
-	case r.isWitnessCutOff():
-		return r.desiredVoters
+	case (isStalled && !r.isQuorumSlow()) || r.isLeaving() || r.isHandingOff() || r.isWitnessCutOff():
+		return r.rankByLinks(func(node topology.NodeID) bool { return node != r.self })
+	case slices.ContainsFunc(r.desiredVoters, r.hasBetterLinks):
+		return r.rankByLinks(r.hasBetterLinks)
 	case r.isSlow(r.self):
-		return slices.DeleteFunc(slices.Clone(r.desiredVoters), r.isSlow)
+		return r.rankByLinks(func(node topology.NodeID) bool { return !r.isSlow(node) && !r.hasWorseLinks(node) })
+	case r.group.id.IsControl() && r.self.GetSite() != r.desiredVoters[0].GetSite():
+		// Any voter of the primary keeps its renewals off the link between the sites.
+		return r.rankByLinks(func(node topology.NodeID) bool {
+			return node.GetSite() == r.desiredVoters[0].GetSite() && !r.isNewControlLeader() && !r.isOnProbation(node) && !r.hasWorseLinks(node) && r.canSupplyFollowers(node)
+		})
 	}
 	requester := slices.IndexFunc(r.desiredVoters, func(node topology.NodeID) bool {
 		return r.isActive(node) && r.leader.getFollower(node).requestsLeadership
 	})
 	preferred := r.desiredVoters[max(requester, 0):][:1]
-	if !r.canSupplyFollowers(preferred[0]) || (requester < 0 && (r.isNewAfterRestart() || r.isNewAndShipping() || r.isNewControlLeader() || r.isOnProbation(preferred[0]))) {
+	if !r.canSupplyFollowers(preferred[0]) || r.hasWorseLinks(preferred[0]) || (requester < 0 && (r.isNewAfterRestart() || r.isNewAndShipping() || r.isNewControlLeader() || r.isOnProbation(preferred[0]))) {
 		return nil
 	}
 	return preferred

@@ -91,6 +91,8 @@ type loop struct {
 	followerCursor   int
 	nextFollowerWake time.Duration
 
+	linkPenalties map[GroupID]LinkPenalty
+
 	storedVoterMarks         VoterMarks // Nil until ConfirmVoterMarks.
 	storedWatermarks         Watermarks
 	hasStoredWatermarks      bool

@@ -303,6 +303,7 @@ func (r *replica) publishStatus() {
 	}
 	if r.leader != nil {
 		status.followerShortage, status.TargetVoters = r.leader.followerShortage, r.getTargetVoters()
+		status.LaggingVoters, status.SilentLearners = r.listUnhealthyPeers()
 	}
 	if !reflect.DeepEqual(status, r.group.status.Load()) {
 		r.group.status.Store(status)

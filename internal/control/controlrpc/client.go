@@ -98,6 +98,7 @@ type Client struct {
 	inheritedWatermarks atomic.Pointer[control.NodeWatermarks]
 	voterMarks          receivedVoterMarks
 	outbox              auditOutbox
+	links               linkMonitor
 
 	renewalCount        atomic.Uint64
 	renewalFailureCount atomic.Uint64
@@ -193,8 +194,10 @@ func (c *Client) Start(replicas LocalReplicas) {
 	transport.HandleJSON(c.transport, methodExchangeVoterMarks, transport.AccessNodes, c.handleExchangeVoterMarks)
 	transport.HandleJSON(c.transport, methodPermitBootstrap, transport.AccessAll, c.handlePermitBootstrap)
 	transport.HandleJSON(c.transport, methodGetRestartEvidence, transport.AccessNodes, c.handleGetRestartEvidence)
+	c.transport.Handle(methodProbeLink, c.handleProbeLink)
 	ctx, stop := context.WithCancel(context.Background())
 	c.stop = stop
+	c.goroutines.Go(func() { c.monitorLinks(ctx) })
 	c.goroutines.Go(func() { c.adoptApplied(ctx) })
 	c.goroutines.Go(func() { c.fetchFirstConfiguration(ctx) })
 	c.goroutines.Go(func() { c.confirmFirstStart(ctx) })
@@ -331,6 +334,7 @@ func (c *Client) getReport() NodeReport {
 		Shards:            c.listShardReports(),
 		Disk:              c.replicas.GetDiskUsage(),
 		Latencies:         c.replicas.GetLatencies(),
+		FailedLinks:       c.ListFailedLinks(),
 		MaxClusterVersion: release.MaxClusterVersion,
 		HasNoPlaintext:    c.options.HasNoPlaintext != nil && c.options.HasNoPlaintext(),
 		SecretsKeyID:      c.options.SecretsKey.GetID(),

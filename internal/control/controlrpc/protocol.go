@@ -105,6 +105,19 @@ func (r *Remote) GetInventory(ctx context.Context, node topology.NodeID) (multir
 	return transport.CallJSON[multiraft.Inventory](ctx, r.transport, node, transport.LaneControl, methodGetInventory, struct{}{})
 }
 
+// ListAppliedVoters returns the voters of the control group's Raft membership, according to the leader that answered last.
+// They differ from the desired ones while a change is incomplete. If that leader is silent, it returns the possible voters.
+func (r *Remote) ListAppliedVoters(ctx context.Context) []topology.NodeID {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	known := r.GetConfiguration()
+	inventory, err := r.GetInventory(ctx, topology.NodeID(r.leader.Load()))
+	if status, found := inventory.Statuses[known.GetControlGroup()]; err == nil && found {
+		return status.Voters
+	}
+	return known.ListPossibleVoters()
+}
+
 // FindUserID asks the control leader for the ID of the named user.
 func (r *Remote) FindUserID(ctx context.Context, name string) (object.UserID, error) {
 	answer := callLeader[object.UserID](ctx, r, methodFindUser, name)

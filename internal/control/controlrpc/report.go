@@ -26,6 +26,8 @@ type NodeReport struct {
 	Latencies multiraft.Latencies `json:"latencies,omitzero"`
 	// HoldsForwarding is set while a request that Client.HoldForwarding accepted is running.
 	HoldsForwarding bool `json:"holds_forwarding,omitempty"`
+	// FailedLinks is Client.ListFailedLinks.
+	FailedLinks []topology.NodeID `json:"failed_links,omitempty"`
 
 	MaxClusterVersion release.ClusterVersion `json:"max_cluster_version"`
 	SecretsKeyID      string                 `json:"secrets_key_id,omitempty"`

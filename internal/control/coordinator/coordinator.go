@@ -76,6 +76,7 @@ func Start(options Options) *Coordinator {
 	c.client.Start(localReplicas{options.Host, c.sampleDiskUsage(ctx, options.GetDiskUsage)})
 
 	c.goroutines.Go(func() { c.runTransitions(ctx) })
+	c.goroutines.Go(func() { c.publishLinkPenalties(ctx, options.Node, options.Host) })
 	detector := new(failureDetector)
 	c.startPlanner(ctx, func(v *view) control.Command {
 		command := detector.planRound(v)
@@ -88,7 +89,12 @@ func Start(options Options) *Coordinator {
 		v.rebuildTargets = targets
 		return planBookkeeping(v)
 	})
-	c.startPlanner(ctx, planMembership)
+	backoff := learnerBackoff{}
+	c.startPlanner(ctx, func(v *view) control.Command {
+		backoff.observeLearners(v)
+		v.learnerBackoff = backoff
+		return planMembership(v)
+	})
 	c.startPeriodic(ctx, periodicTaskInterval, func(*view) {
 		if err := c.server.CommitWatermarks(ctx); err != nil {
 			c.logger.Debug("watermarks not committed", "error", err)
@@ -181,6 +187,7 @@ func (c *Coordinator) getLeaderView() *view {
 	v := &view{
 		observation: c.observed, now: now, leaderSince: c.leaderSince, controlVoters: status.Voters, controlTargetVoters: status.TargetVoters,
 		wallTime: c.client.ReadDeploymentTime(), reports: c.server.GetReports(), backlogs: control.GetBacklogs(group),
+		leader: status.Leader, silentLearners: status.SilentLearners,
 	}
 	c.failures = c.failures.advanceToView(v)
 	v.leaderTerm, v.inherited, v.failureHistory = c.leaderTerm, c.inherited, c.failures

@@ -10,7 +10,7 @@ import (
 
 // failureHistory dates the failures of nodes and clusters on the leader's monotonic clock. The time without a leader does not count.
 type failureHistory struct {
-	// failingSince has an element for each member that is failing.
+	// failingSince has an element for each member that is silent, or whose links do not let it work as a replica.
 	failingSince map[topology.NodeID]time.Time
 	// outageAt is when each cluster last had no live node.
 	outageAt map[topology.Site]time.Time
@@ -34,7 +34,7 @@ func (h failureHistory) advanceToView(v *view) failureHistory {
 	// A failure is dated from this view and not from the node's last report, so that a pause of the leader does not count.
 	failedAt := v.now.Add(-min(reportLifetime, v.now.Sub(v.leaderSince)))
 	for _, node := range v.configuration.ListMemberIDs() {
-		if v.isAlive(node) {
+		if v.isReachable(node) && !v.isCutFromCluster(node) {
 			continue
 		}
 		next.failingSince[node] = failedAt

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
@@ -43,6 +44,7 @@ func (d *deployment) findLeaseBesideRecoveredGroup(base *control.Configuration) 
 	missed := []topology.NodeID{holder, topology.NewNodeID(b, 1), topology.NewNodeID(b, 2), topology.NewNodeID(witness, 0)}
 	adopters := control.SubtractNodes(base.ListMemberIDs(), missed)
 	d.network.Partition(adopters, missed)
+	synctest.Wait() // Adopt fetches no catalog, so a transfer of that of base must have ended. No time passes.
 	recovered := require.Value(base.RecoverGroup(0, nil))
 	for _, id := range adopters {
 		require.NoError(d.t, d.running[id].Adopt(recovered))

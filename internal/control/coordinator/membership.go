@@ -56,10 +56,10 @@ func chooseVoterSet(v *view) multiraft.VoterSet {
 	available := slices.DeleteFunc(slices.Clone(c.Nodes), func(node topology.Node) bool {
 		// A silent voter keeps its vote for the repair delay. A silent learner would hold up the other moves for that long.
 		hasVote := slices.Contains(c.Voters, node.ID) && slices.Contains(v.controlVoters, node.ID)
-		return v.isEvacuating(node.ID) || (!v.isAlive(node.ID) && !hasVote)
+		return v.isEvacuating(node.ID) || (!v.mayGainVote(node.ID) && !hasVote)
 	})
 	// A silent witness gains no votes, because a quorum would need more of the running nodes.
-	mayWeighWitness := c.IsWitnessWeighted || slices.ContainsFunc(c.ListNodeIDs(topology.Witness), v.isAlive)
+	mayWeighWitness := c.IsWitnessWeighted || slices.ContainsFunc(c.ListNodeIDs(topology.Witness), v.mayGainVote)
 	if c.ClusterVersion >= release.VersionSettledKeys && mayWeighWitness {
 		if voters, found := placement.ChooseWeightedVoters(available, c.Voters, c.GetPrimary()); found {
 			return multiraft.VoterSet{Nodes: voters, IsWitnessWeighted: true}
@@ -92,14 +92,14 @@ func planShards(v *view, site topology.Site) control.Command {
 	if activeMoveCount*nodesPerMove >= len(nodes) {
 		return nil
 	}
-	targets := slices.DeleteFunc(slices.Clone(nodes), func(node topology.Node) bool { return !v.isAlive(node.ID) || v.isEvacuating(node.ID) })
+	targets := slices.DeleteFunc(slices.Clone(nodes), func(node topology.Node) bool { return !v.isReachable(node.ID) || v.isEvacuating(node.ID) })
 	withoutSpace := v.listNodesWithoutSpace(site)
 	withSpace := slices.DeleteFunc(slices.Clone(targets), func(node topology.Node) bool { return slices.Contains(withoutSpace, node.ID) })
 	if command := planEvacuation(v, site, reports, withSpace); command != nil {
 		return command
 	}
 	// Balancing is optional, so it waits until the cluster is healthy.
-	isHealthy := len(reports) == c.ShardCount && !slices.ContainsFunc(nodes, func(node topology.Node) bool { return !v.isAlive(node.ID) && !v.isEvacuating(node.ID) })
+	isHealthy := len(reports) == c.ShardCount && !slices.ContainsFunc(nodes, func(node topology.Node) bool { return !v.isReachable(node.ID) && !v.isEvacuating(node.ID) })
 	move, found := placement.PlanBalance(cluster.Placement, targets, withoutSpace...)
 	if !found || !isHealthy || cluster.Departing[move.Shard] != nil {
 		return nil
@@ -118,7 +118,7 @@ func planEvacuation(v *view, site topology.Site, reports controlrpc.ShardReports
 		for _, from := range replicas {
 			// A shard makes one move at a time, unless a replica that is lost, or leaving and down, may be blocking it.
 			isLeaving := slices.Contains(v.configuration.Leaving, from)
-			if (v.isLost(from) && !v.isReturning(site)) || (isLeaving && (cluster.Departing[shard] == nil || !v.isAlive(from))) {
+			if (v.isLost(from) && !v.isReturning(site)) || (isLeaving && (cluster.Departing[shard] == nil || !v.isReachable(from))) {
 				if move, found := placement.PlanReplacement(cluster.Placement, v.configuration.ListNodes(site), shard, from, targets); found {
 					return control.SetReplicas{Revision: v.configuration.Revision, Cluster: site, Move: move, IsRepair: !isLeaving}
 				}

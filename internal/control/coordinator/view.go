@@ -65,13 +65,16 @@ type view struct {
 	now                 time.Time
 	wallTime            time.Time // On the deployment's clock, like the dates of the epochs.
 	leaderSince         time.Time
+	leader              topology.NodeID
 	leaderTerm          uint64
 	inherited           controlrpc.FailureEvidence // Of the leaders before leaderSince.
 	controlVoters       []topology.NodeID
 	controlTargetVoters []topology.NodeID // See multiraft.Status.
+	silentLearners      []topology.NodeID // Of the control group.
 	reports             map[topology.NodeID]controlrpc.ReceivedReport
 	backlogs            control.Backlogs
 	rebuildTargets      rebuildTargets // Set only for planBookkeeping.
+	learnerBackoff      learnerBackoff // Set only for planMembership.
 }
 
 // isAlive reports whether node has renewed recently.

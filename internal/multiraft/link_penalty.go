@@ -1,0 +1,90 @@
+package multiraft
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/release"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// A leader has work outside its group, for which a quorum is not enough. So the replicas compare their LinkPenalties, and the
+// leadership goes to a lower one. A failure that affects all of them alike, such as that of another node or site, moves nothing.
+
+// LinkPenalty measures how much of a leader's work a node could not do for lack of links. Zero means none.
+type LinkPenalty uint16
+
+// UnfitLeaderPenalty is added for a node that could not lead at all. It outweighs any number
+// of failed links, and is the only part of a penalty that is compared between sites.
+const UnfitLeaderPenalty LinkPenalty = 1 << 12
+
+const (
+	// linkPenaltyBit is the position of heartbeatFields.linkPenalty in the encoded shortage.
+	linkPenaltyBit = fillingDiskBit + 1
+	// lowerPenaltyTicks is how long a follower must have had a lower penalty before it takes over.
+	// It exceeds the time by which two nodes differ in noticing the same failure or recovery.
+	lowerPenaltyTicks = 30
+	// maxHigherPenaltyTicks bounds how long a follower whose links have recovered waits for a leadership.
+	maxHigherPenaltyTicks = 100
+)
+
+// penaltyComparison is a leader's comparison of a follower's LinkPenalty with its own.
+type penaltyComparison struct {
+	lowerTicks int // The consecutive ticks in which it was lower.
+	// higherTicks rises in each tick in which it is higher and falls in the others, so a link that flaps attracts no leadership.
+	higherTicks int
+}
+
+// SetLinkPenalties replaces the node's penalty for each group. The caller must not modify penalties afterwards.
+func (h *Host) SetLinkPenalties(penalties map[GroupID]LinkPenalty) {
+	h.loop.inbox.enqueue(func() { h.loop.linkPenalties = penalties })
+}
+
+func (r *replica) getLinkPenalty() LinkPenalty {
+	if r.group.host.options.GetClusterVersion() < release.VersionRecoveryRules {
+		return 0
+	}
+	return r.loop.linkPenalties[r.group.id]
+}
+
+// getPenaltyExcess returns by how much the penalty of the follower node exceeds this leader's.
+func (r *replica) getPenaltyExcess(node topology.NodeID) int {
+	penalty, own := r.leader.getFollower(node).linkPenalty, r.getLinkPenalty()
+	if node.GetSite() != r.self.GetSite() {
+		penalty, own = penalty&UnfitLeaderPenalty, own&UnfitLeaderPenalty
+	}
+	return int(penalty) - int(own)
+}
+
+// compareLinkPenalties runs on the leader in every tick.
+func (r *replica) compareLinkPenalties() {
+	for node, peer := range r.leader.followers {
+		switch c, excess := &peer.comparison, r.getPenaltyExcess(node); {
+		case node == r.self || !r.isActive(node):
+			c.lowerTicks = 0
+		case excess > 0:
+			c.lowerTicks, c.higherTicks = 0, min(c.higherTicks+1, maxHigherPenaltyTicks)
+		case excess < 0:
+			c.lowerTicks, c.higherTicks = c.lowerTicks+1, max(c.higherTicks-1, 0)
+		default:
+			c.lowerTicks, c.higherTicks = 0, max(c.higherTicks-1, 0)
+		}
+	}
+}
+
+func (r *replica) hasBetterLinks(node topology.NodeID) bool {
+	return r.leader.getFollower(node).comparison.lowerTicks >= lowerPenaltyTicks
+}
+
+func (r *replica) hasWorseLinks(node topology.NodeID) bool {
+	return r.leader.getFollower(node).comparison.higherTicks > 0
+}
+
+// rankByLinks returns the desired voters that satisfy isIncluded, the lowest penalty first and otherwise in their order.
+func (r *replica) rankByLinks(isIncluded func(topology.NodeID) bool) []topology.NodeID {
+	nodes := slices.DeleteFunc(slices.Clone(r.desiredVoters), func(node topology.NodeID) bool { return !isIncluded(node) })
+	slices.SortStableFunc(nodes, func(x, y topology.NodeID) int {
+		return cmp.Compare(r.getPenaltyExcess(x), r.getPenaltyExcess(y))
+	})
+	return nodes
+}

@@ -235,6 +235,22 @@ groups:
           summary: 'Nodes at site {{ $labels.affected_site }} cannot reach the control group'
           action: 'Repair their network. They accept no writes, and refuse reads after a minute.'
 
+      - alert: EpochstoreNodeLinksDown
+        expr: max by (affected_site, affected_node) (epochstore_problem{kind="NodeLinksDown"})
+        for: 60s
+        labels: {severity: warning}
+        annotations:
+          summary: 'Nodes at site {{ $labels.affected_site }} lack links to other running nodes'
+          action: 'Repair the network, and check that the peer ports accept connections. A further failure may stop shards or prevent a failover.'
+
+      - alert: EpochstoreControlVotesMissing
+        expr: max by (affected_site, affected_node) (epochstore_problem{kind="ControlVotesMissing"})
+        for: 120s
+        labels: {severity: warning}
+        annotations:
+          summary: 'The control group may not survive the loss of a site'
+          action: 'Stop no node. If this lasts, check the network and the logs of the nodes that lack a working vote.'
+
       - alert: EpochstoreNodeSlow
         expr: max by (affected_site, affected_node) (epochstore_problem{kind="NodeSlow"})
         for: 300s

@@ -196,7 +196,11 @@ func newNodeListCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printReport(command.OutOrStdout(), listMembers(configuration), *asJSON, formatMembers)
+		members, voters := listMembers(configuration), client.ListAppliedVoters(command.Context())
+		for index := range members {
+			members[index].IsVoter = slices.Contains(voters, members[index].ID)
+		}
+		return printReport(command.OutOrStdout(), members, *asJSON, formatMembers)
 	})
 }
 

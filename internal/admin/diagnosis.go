@@ -36,6 +36,7 @@ func diagnoseStatus(status *Status) Diagnosis {
 	d.checkNodes(topology.Witness)
 	if !status.IsViewOutdated {
 		d.checkReachability(topology.Witness)
+		d.checkControlVotes()
 		d.checkReplication()
 	}
 	d.checkNotifications()

@@ -68,6 +68,7 @@ func (d *diagnoser) checkReachability(site topology.Site) {
 	d.addNodeProblem(problem.NodeIsolated, site, func(node *NodeStatus) string {
 		return formatIf(node.IsReachable && isRecentContact(d.status.ViewAgeSeconds) && !isRecentContact(node.ViewAgeSeconds), "Without contact")
 	})
+	d.checkLinks(site)
 }
 
 func subtractShards(shards, removed []topology.ShardID) []topology.ShardID {

@@ -21,6 +21,7 @@ type NodeStatus struct {
 	AdminAddress     string          `json:"admin_address"`
 	IsControlVoter   bool            `json:"is_control_voter"`
 	ControlVotes     int             `json:"control_votes"`
+	IsVoterLagging   bool            `json:"is_voter_lagging,omitempty"` // The control leader finds it silent or behind.
 	IsLeaving        bool            `json:"is_leaving"`
 	AssignedReplicas int             `json:"assigned_replicas"`
 	IsReachable      bool            `json:"is_reachable"`
@@ -29,6 +30,8 @@ type NodeStatus struct {
 	Role             controlrpc.Role `json:"role,omitempty"`
 	LedShards        int             `json:"led_shards"`
 	CompleteReplicas int             `json:"complete_replicas"` // Of the assigned ones.
+	// FailedLinks lists the other reachable nodes with which it has had no direct connection in both directions for several seconds.
+	FailedLinks []topology.NodeID `json:"failed_links,omitempty"`
 	NodeUsage
 }
 
@@ -144,23 +147,40 @@ func (s *Server) listCompleteReplicas() (shards []topology.ShardID) {
 	return shards
 }
 
+func (s *Server) listLaggingReplicas() map[topology.ShardID][]topology.NodeID {
+	lagging := map[topology.ShardID][]topology.NodeID{}
+	for _, group := range s.options.Host.ListGroups() {
+		if voters := group.GetStatus().LaggingVoters; len(voters) > 0 && !group.GetID().IsControl() {
+			lagging[topology.ShardID(group.GetID())] = voters
+		}
+	}
+	return lagging
+}
+
+// hasCompleteReplica needs the word of both node and the shard's leader. Only the leader can tell that a replica has fallen behind since its start.
 func (s *snapshot) hasCompleteReplica(node topology.NodeID, id topology.ShardID) bool {
+	if state, hasLeader := s.shards[node.GetSite()][id]; hasLeader && slices.Contains(s.responses[state.leader].report.LaggingReplicas[id], node) {
+		return false
+	}
 	received, found := s.responses[node]
 	return found && received.err == nil && slices.Contains(received.report.CompleteReplicas, id)
 }
 
 func buildNodeStatus(taken *snapshot, node topology.Node) NodeStatus {
+	group := taken.findControlGroup()
 	status := NodeStatus{
 		ID:             node.ID,
 		FailureDomain:  node.FailureDomain,
 		AdminAddress:   node.AdminAddress,
-		IsControlVoter: slices.Contains(taken.deployment.Voters, node.ID),
-		ControlVotes:   taken.deployment.countControlVotes(node.ID),
+		IsControlVoter: slices.Contains(group.Voters.Nodes, node.ID),
+		ControlVotes:   group.Voters.CountVotes(func(voter topology.NodeID) bool { return voter == node.ID }),
+		IsVoterLagging: slices.Contains(group.LaggingVoters, node.ID),
 		IsLeaving:      slices.Contains(taken.deployment.Leaving, node.ID),
 	}
 	received := taken.responses[node.ID]
 	if status.IsReachable = received.err == nil; status.IsReachable {
 		status.LedShards, status.NodeUsage = len(received.report.Shards), received.report.Usage
+		status.FailedLinks = taken.listFailedLinks(node.ID)
 	} else {
 		status.Error = received.err.Error()
 	}

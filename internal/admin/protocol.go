@@ -126,6 +126,12 @@ type nodeReport struct {
 	Shards []ShardReport
 	// CompleteReplicas lists the shards of which the node is a voter that has caught up.
 	CompleteReplicas []topology.ShardID
+	// LaggingReplicas holds multiraft.Status.LaggingVoters of each shard that the node leads, unless that is empty.
+	LaggingReplicas map[topology.ShardID][]topology.NodeID `json:",omitempty"`
+	// ControlGroup is set by the nodes that have a replica of it.
+	ControlGroup *controlGroupReport `json:",omitempty"`
+	// FailedLinks is controlrpc.Client.ListLastingLinkFailures.
+	FailedLinks []topology.NodeID `json:",omitempty"`
 	// LostBodyGroups lists the groups whose replica on the node has lost bodies, or may have until its scrub ends.
 	LostBodyGroups []uint32 `json:",omitempty"`
 	// Backlogs is set by the control voters.

@@ -40,6 +40,7 @@ type Control interface {
 	IsAwaitingBootstrap() bool
 	ListAwaitedClusters() []topology.Site
 	ListLostStates() []string
+	ListLastingLinkFailures() []topology.NodeID
 }
 
 // Replication is the part of replication.Service that a Server uses.
@@ -187,6 +188,8 @@ func (s *Server) getReport(ctx context.Context, _ topology.NodeID, request repor
 	report.Traffic = s.countTraffic()
 	configuration := s.options.Control.GetConfiguration()
 	report.Backlogs = control.GetBacklogs(s.options.Host.GetGroup(configuration.GetControlGroup()))
+	report.LaggingReplicas, report.ControlGroup = s.listLaggingReplicas(), describeControlGroup(s.options.Host.GetGroup(configuration.GetControlGroup()))
+	report.FailedLinks = s.options.Control.ListLastingLinkFailures()
 	if request.KnownRevision == nil || getRevision(configuration).isAfter(*request.KnownRevision) {
 		report.Deployment = describeDeployment(configuration)
 	}

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -64,6 +65,8 @@ type deployment struct {
 
 	cutsMutex sync.Mutex
 	cutCounts map[route]int
+	// blockedNode is the NodeID to which no other node can connect, or zero. It can connect to them.
+	blockedNode atomic.Uint32
 }
 
 // layout is the shape of a deployment.

@@ -213,6 +213,10 @@ func (p *process) listen(address string) (net.Listener, error) {
 }
 
 func (p *process) dial(ctx context.Context, peer topology.Node) (net.Conn, error) {
+	if topology.NodeID(p.machine.deployment.blockedNode.Load()) == peer.ID {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
 	connection, err := p.host.Dial(ctx, peer)
 	if err != nil {
 		return nil, err

@@ -26,6 +26,8 @@ const (
 	EpochPending                Kind = "EpochPending"
 	NodeDown                    Kind = "NodeDown"
 	NodeIsolated                Kind = "NodeIsolated"
+	NodeLinksDown               Kind = "NodeLinksDown"
+	ControlVotesMissing         Kind = "ControlVotesMissing"
 	NodeSlow                    Kind = "NodeSlow"
 	ShardsUnknown               Kind = "ShardsUnknown"
 	ShardsRestoring             Kind = "ShardsRestoring"
@@ -103,6 +105,10 @@ var definitions = []definition{
 		"Restart or replace them."},
 	{NodeIsolated, Warning, time.Minute, "Nodes at site {site} cannot reach the control group",
 		"Repair their network. They accept no writes, and refuse reads after a minute."},
+	{NodeLinksDown, Warning, time.Minute, "Nodes at site {site} lack links to other running nodes",
+		"Repair the network, and check that the peer ports accept connections. A further failure may stop shards or prevent a failover."},
+	{ControlVotesMissing, Warning, 2 * time.Minute, "The control group may not survive the loss of a site",
+		"Stop no node. If this lasts, check the network and the logs of the nodes that lack a working vote."},
 	{NodeSlow, Warning, 5 * time.Minute, "Nodes of cluster {site} are slow",
 		"Other nodes take over their work, unless too many are slow. Check their processors, network and log disk, or replace them."},
 	{ShardsUnknown, Warning, time.Minute, "Shards of cluster {site} have no reachable leader",

@@ -51,7 +51,7 @@ export function renderWitness(status, selectedID) {
   const leader = status.nodes.find((node) => node.is_control_leader);
   return [
     createElement("h2", {}, "Control group"),
-    createFigures({ "Votes reachable (outlined)": `${countVotes(voters.filter((node) => node.is_reachable))} / ${countVotes(voters)}` }),
+    createFigures({ "Votes reachable (outlined)": `${countVotes(voters.filter((node) => node.is_reachable && !node.is_voter_lagging))} / ${countVotes(voters)}` }),
     createFigures({ Leader: leader?.id ?? "unknown", "Cluster version": formatCount(status.cluster_version) }, "compact"),
     createNodeGrid(status, "witness", selectedID),
     createNodeDetails(status, "witness", selectedID),

@@ -28,7 +28,7 @@ nor the merge of a body touch the row. The tombstone queue removes it. An offer 
   They also cover a read by version ID whose removal or key edit waits, and a version that an early offer brings without its later edits. A ceiling covers neither.
 - "Any later local write lifts a field" was too wide. A self-copy inherits the tags and grants that the ceiling excludes, so only an edit after the copy counts, and no delegated grant does.
 
-**Limits.** A cluster that hides the shown version with its own upload stores no ceiling for it, and uncovers it without one if it then removes that upload while the peer is away.
+**Limits at cluster version 4.** [Version 5](known-changes.md) closes the first three. A cluster that hides the shown version with its own upload stores no ceiling for it, and uncovers it without one if it then removes that upload while the peer is away.
 After a write-off the ceiling stays on the cluster that stored it. It is no record, so the rebuilt cluster serves the old content under its own ACL.
 If a revocation of the missing version overtakes its body, that body ends the ceiling, and is served under its earlier ACL until the revocation is offered again
 (`put-public | put-deferred-public to-standby@1 set-private to-standby@2 to-standby@1`). Unknown tags can refuse a reader needlessly ([access7-03](bug-access7-03.md)).

@@ -1,15 +1,14 @@
-# access8-02: a standby's refusal after a strict tag edit ends before the later bodies arrive
+# access8-02: a standby's refusal after a strict tag edit ended before the later bodies arrived
 
 - Class: PROMISE
-- State: open
+- State: fixed
 - Found by: an independent test, in 1 of about 120,000 sampled histories of the key search
 - Test: `TestStrictTagEditStillDeniesWhileItsTargetLacksItsBody` (test/keysearch)
-- Cost: none
-- Known issue: If a versioned bucket stops being strict during an outage with three failovers, a standby that has refused an older version because of a tag edit can serve it again until a later upload's body arrives. That version and the later upload both permit the read.
+- Cost: a merge that waits for a body reads up to 32 key edits, if its key has a pending version
 
 Cluster a showed version 1.2, and had the record of version 2.3 without its body. A tag edit in a strict bucket, whose target was 2.3, made a policy refuse the read of 1.2.
 After another failover, cluster b uploaded version 4.1 without the tag. During the drain, cluster a permitted the read of 1.2 again before it had the body of 4.1.
 
-The [guarantees](../docs/guarantees.md#pulls) require that every later record which the cluster has heard of permits such a read. No content became readable that had always been private.
+**Cause.** Reads were authorized against the pending version with its key edits. When 4.1 replaced it, the ceiling kept that version's access without them. An ordinary edit also changes the shown version, but a strict one does not.
 
-**Cause.** Not established. The history passes with an ordinary tag edit, and without the last failover and upload.
+**Fix.** From cluster version 5 the ceiling also keeps the tags of the latest such edit among the last 32 key edits that found the shown version. Deriving all of them would read the key's whole history in each merge.

@@ -54,6 +54,8 @@ type ceilingPlan struct {
 	before  *shownVersions
 	pending *object.Record // The current version once the pending offers have merged, or nil. The merge may replace those offers.
 	ceiling *accessCeiling
+	// pendingTagEdit, unless nil, gives pending the tags with which reads are authorized.
+	pendingTagEdit *keyEdit
 
 	after *shownVersions
 }
@@ -78,7 +80,24 @@ func (m *Merge) beginCeiling(s *Shard, source cursorSource, unit Unit, effects [
 	if source.state.PendingCount > 0 {
 		p.pending, err = s.findPending(source, key.MakeVersionKey(object.CurrentVersionID))
 	}
+	if p.pending != nil && err == nil && m.TracksKnownChanges {
+		p.pendingTagEdit, err = source.findDerivedTagEdit(key, &p.before.current.Record, p.pending)
+	}
 	return p, err
+}
+
+// maxExaminedEditCount bounds the rows that findDerivedTagEdit reads.
+const maxExaminedEditCount = 32
+
+// findDerivedTagEdit returns the latest tag edit that found shown and follows pending, if it left shown unchanged because pending may be its target. Otherwise it returns nil.
+func (v view) findDerivedTagEdit(key object.Key, shown, pending *object.Record) (*keyEdit, error) {
+	edits, err := v.scanKeyEdits(object.KeyEdit{Found: shown.GetPosition()}.MakeFoundPrefix(key), maxExaminedEditCount)
+	for _, edit := range slices.Backward(edits) {
+		if edit.Flags&object.KeyEditDerivesFound != 0 && edit.getEditedRegisters().Has(object.TagsRegister) && edit.Version.After(pending.Tags.Version) {
+			return edit, err
+		}
+	}
+	return nil, err
 }
 
 func (m *Merge) listUnmerged(source view, unit Unit, effects []OfferEffect) (unmerged []*Offer, err error) {
@@ -185,6 +204,11 @@ func (p *ceilingPlan) limitVersion(row *recordRow, replacement *Offer) {
 	if row == &p.after.current {
 		if p.pending != nil {
 			addLimit(p.pending.GetAccess(), p.pending.Content.Version)
+		}
+		if edit := p.pendingTagEdit; edit != nil {
+			access := p.pending.GetAccess()
+			access.Tags = edit.record.GetAccess().Tags
+			addLimit(access, edit.Version)
 		}
 		if index := slices.IndexFunc(p.unmerged, func(offer *Offer) bool { return offer.Key == row.key && offer.Record.Content.Deleted }); index >= 0 {
 			addLimit(object.AccessLimit{}, p.unmerged[index].Record.Content.Version)

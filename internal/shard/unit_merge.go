@@ -21,6 +21,8 @@ type unitPlan struct {
 	rows    []recordRow   // Each shares memory with its element of merged.
 	present recordRow     // The version that is current before the merge.
 	current object.Record // The one that is current once every offer has merged; zero if there is none.
+
+	defersNullGrants bool // See Merge.TracksKnownChanges.
 }
 
 // maxReusedPlanLength bounds the memory that a unitPlan keeps for the next unit.
@@ -38,6 +40,7 @@ func (p *unitPlan) reset(offers []Offer) {
 // evaluateOffers makes plan one in which each offer has the effect that it would have alone.
 func (m *Merge) evaluateOffers(s *Shard, source view, plan *unitPlan, offers []Offer) (err error) {
 	plan.reset(offers)
+	plan.defersNullGrants = m.TracksKnownChanges
 	if source.editCache == nil {
 		source.editCache = new(newKeyEditCache(offers))
 	}
@@ -276,7 +279,7 @@ func (p *unitPlan) deferKeyEdits(outcome Outcome, isPresentStale bool) {
 		}
 		edit := keyEdit{KeyEdit: name, record: p.offers[index].Record}
 		registers := edit.getEditedRegisters()
-		mustWait := registers != 0 && (edit.Version.After(earliestChange) || (isPresentStale && p.mayHaveReplacedPresent(name, outcome)))
+		mustWait := registers != 0 && (edit.Version.After(earliestChange) || (isPresentStale && p.mayHaveReplacedPresent(&edit, outcome)))
 		if edit.isRevocation() { // addPendingRevocations applies its ACL at once, but only OutcomeWaiting stores pending offers.
 			// An edit in place is one write, so it is split only if its target may have been removed.
 			mayMissTarget := name.Flags&object.KeyEditIsCopy != 0 || edit.Version.After(earliestRemoval)
@@ -290,10 +293,11 @@ func (p *unitPlan) deferKeyEdits(outcome Outcome, isPresentStale bool) {
 
 // mayHaveReplacedPresent reports whether the author of edit may have replaced the present version before it. An author
 // that found a null version has not replaced another one above that, because the same write would have replaced both.
-func (p *unitPlan) mayHaveReplacedPresent(edit object.KeyEdit, outcome Outcome) bool {
+func (p *unitPlan) mayHaveReplacedPresent(edit *keyEdit, outcome Outcome) bool {
 	present := &p.present.Record
 	foundLowerNull := edit.Flags&(object.KeyEditFoundNull|object.KeyEditIsCopy) == object.KeyEditFoundNull && edit.Found.Compare(present.GetPosition()) < 0
 	isTarget := outcome == OutcomeWaiting && foundLowerNull && present.GetVersionID() == object.NullVersionID
+	isTarget = isTarget && (!p.defersNullGrants || edit.isRevocation()) // A grant waits for the replacement, as on a named version.
 	return present.IsVisible() && edit.Version.After(present.Content.Version) && !isTarget
 }
 

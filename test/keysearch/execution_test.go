@@ -205,8 +205,8 @@ func (e *execution) deliverMessage(delivered *message) {
 	e.logTrace("  a message from %s arrives", delivered.sender)
 	e.recordCut() // The reply can make the sender read again.
 	e.firstDelivered = cmp.Or(e.firstDelivered, delivered)
-	e.recordOffer(delivered)
 	e.link.deliverMessage(delivered)
+	e.recordOffer(delivered)
 	e.observeCluster(delivered.sender.GetPeer())
 }
 

@@ -35,12 +35,12 @@ func (c *checker) listAccessAtCuts(site topology.Site) []accessSet {
 	return access
 }
 
-// recordOffer precedes the delivery of a message.
+// recordOffer follows the delivery of a message.
 func (e *execution) recordOffer(delivered *message) {
 	known := &e.exposures[delivered.sender.GetPeer()]
 	known.hasMessage = true
 	// The offer of a purge says nothing about the key's records.
-	if delivered.method == firstReplicationMethod && !slices.ContainsFunc(e.writes, func(w *committedWrite) bool { return w.action == actionPurge }) {
+	if delivered.method == firstReplicationMethod && delivered.isAnswered.Load() && !slices.ContainsFunc(e.writes, func(w *committedWrite) bool { return w.action == actionPurge }) {
 		known.offeredCut = max(known.offeredCut, delivered.cut)
 	}
 }
@@ -156,12 +156,12 @@ func TestRemovalProceedsUnlessItUncoversAnOutdatedVersion(t *testing.T) {
 func TestLateBodyGetsNoAccessThatALaterOfferHasRemoved(t *testing.T) {
 	const publicBodyInFlight = " put-deferred-public to-standby@1 "
 	for name, history := range map[string]string{
-		"overwrite":             "put-public |" + publicBodyInFlight + "set-private",
-		"new key":               "|" + publicBodyInFlight + "set-private",
-		"new version":           "enable put-public |" + publicBodyInFlight + "set-private",
-		"replaced version":      "enable put-private |" + publicBodyInFlight + "put-chunked-private",
-		"replaced and revoked":  "enable |" + publicBodyInFlight + "put-chunked-public set-private@2",
-		"revoked, then granted": "enable | put-deferred-private to-standby@1 put-chunked-private set-public@2",
+		"overwrite":            "put-public |" + publicBodyInFlight + "set-private",
+		"new key":              "|" + publicBodyInFlight + "set-private",
+		"new version":          "enable put-public |" + publicBodyInFlight + "set-private",
+		"replaced version":     "enable put-private |" + publicBodyInFlight + "put-chunked-private",
+		"replaced and revoked": "enable |" + publicBodyInFlight + "put-chunked-public set-private@2",
+		"replaced and granted": "enable | put-deferred-private to-standby@1 put-chunked-private set-public@2",
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

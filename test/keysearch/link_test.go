@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing/synctest"
 	"time"
 
@@ -28,6 +29,8 @@ type message struct {
 	method  transport.Method
 	cut     int // link.cut when it was sent.
 	forward func()
+	// isAnswered is false while the receiver's scheduler delays the message.
+	isAnswered *atomic.Bool
 }
 
 func (l *link) setCut(cut int) {
@@ -40,9 +43,10 @@ func (l *link) setCut(cut int) {
 func (l *link) interceptRequests(proxy, receiver *transport.Transport) {
 	for method := firstReplicationMethod; method <= lastReplicationMethod; method++ {
 		proxy.Handle(method, func(request *transport.Request) {
+			isAnswered := new(atomic.Bool)
 			forward := func() {
 				receiver.CallAsync(receiver.GetSelf(), transport.LaneRequest, method, time.Minute, func(reply []byte, err error) {
-					if err != nil {
+					if isAnswered.Store(err == nil); err != nil {
 						request.ReplyError(err)
 					} else {
 						request.Reply(reply)
@@ -56,7 +60,7 @@ func (l *link) interceptRequests(proxy, receiver *transport.Transport) {
 			}
 			l.mutex.Lock()
 			defer l.mutex.Unlock()
-			l.held = append(l.held, &message{sender: request.From.GetSite(), records: records, method: method, cut: l.cut, forward: forward})
+			l.held = append(l.held, &message{sender: request.From.GetSite(), records: records, method: method, cut: l.cut, forward: forward, isAnswered: isAnswered})
 		})
 	}
 }

@@ -1,7 +1,6 @@
 package keysearch
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -9,7 +8,6 @@ import (
 	"testing/synctest"
 
 	"github.com/epochstore/epochstore/internal/release"
-	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -166,23 +164,19 @@ func TestReplay(t *testing.T) {
 	}
 }
 
-// expectViolation is knownbug.ExpectFailure for a history that violates the expected property.
-func expectViolation(t *testing.T, bugID string, expected property, history string) {
+// requireNoViolation runs a history at the highest cluster version only.
+func requireNoViolation(t *testing.T, history string) {
 	synctest.Test(t, func(t *testing.T) {
 		c := parseCandidate(history)
-		var violation error
 		if found := startDeployment(t).runHistory(c.setup, c.steps, false).violation; found != nil {
-			if violation = fmt.Errorf("%q violates %s: %s", c, found.property, found.detail); found.property != expected {
-				t.Fatal(violation)
-			}
+			t.Errorf("%q violates %s: %s", c, found.property, found.detail)
 		}
-		knownbug.ExpectFailure(t, bugID, violation)
 	})
 }
 
 func TestGrantOnANullVersionWaitsForTheBodyOfItsReplacement(t *testing.T) {
-	expectViolation(t, "failback9-03", propertyPrivacy,
-		"put-public suspend | collect put-deferred-private to-standby@1 put-deferred-private failover set-public put-deferred-private")
+	requireNoViolation(t, "put-public suspend | collect put-deferred-private to-standby@1 put-deferred-private failover set-public put-deferred-private")
+	requireNoViolation(t, "put-public suspend | set-public@1 failover put-deferred-private failover to-primary@1 set-public put-deferred-private")
 }
 
 // The oracle describes the design, so this test states the expected tags itself.

@@ -1,0 +1,15 @@
+# K-12: a removal uncovered content that an undrained upload had replaced
+
+- Class: PROMISE
+- State: fixed
+- Found by: a review of failback9-05; an independent test showed it on separate processes
+- Test: `TestRemovalUncoversNoVersionBeneathAMissingUpload`, `TestRemovalProceedsUnlessItUncoversAnOutdatedVersion` (test/keysearch)
+- Cost: such a removal gets 503 until the missing version has arrived
+
+A large and then a small version were unshipped at a failover. The small one drained, and the old primary failed again. After its removal, the owner read the version from before both.
+
+**Cause.** The bodies of noncurrent versions drain last, and the receiver kept no trace of the versions that a unit had omitted or left unmerged.
+
+**Fix.** From cluster version 5 it [records them](known-changes.md), and refuses a removal that would uncover a version at or beneath one. With the old primary reachable, the removal pulls a body of up to 1 MiB and succeeds.
+
+The case passes on separate processes. Its removal is now refused with `503 SlowDown`, which the tests assert.

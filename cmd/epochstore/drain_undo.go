@@ -67,6 +67,9 @@ func runUndo(command *cobra.Command, client *admin.Client, request admin.UndoReq
 	if summary.EvictedCount > 0 {
 		command.PrintErrf("Objects may be missing: %s held copies were deleted for lack of space.\n", humanize.Comma(summary.EvictedCount))
 	}
+	for _, cluster := range summary.WrittenOffClusters {
+		command.PrintErrf("Objects may be missing: held copies of cluster %s were written off in a shard restore or a rebuild.\n", cluster)
+	}
 	if summary.FailedCount > 0 && request.IsDryRun {
 		return fmt.Errorf("%s objects cannot be restored", humanize.Comma(summary.FailedCount))
 	}

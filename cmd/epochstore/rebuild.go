@@ -17,10 +17,11 @@ func newRebuildCommand() *cobra.Command {
 		Use:   "rebuild CLUSTER NAME...",
 		Short: "Replace a destroyed standby with new nodes, and copy everything from the primary",
 		Long: "Retire every node of a destroyed standby, and copy every record from the primary to the named\n" +
-			"nodes. Create them with \"node create\" and start them first. The primary keeps taking writes.",
+			"nodes. Create them with \"node create\" and start them first. The primary keeps taking writes.\n" +
+			"Without --write-off, it first reads every body of the primary, and changes nothing if one is unreadable.",
 		Args: cobra.MinimumNArgs(2),
 	}
-	writeOff := command.Flags().Bool("write-off", false, "give up, for good, the acknowledged writes that the primary lacks or cannot read, and the retained copies")
+	writeOff := command.Flags().Bool("write-off", false, "give up, for good, the acknowledged writes that the primary lacks or cannot read, and the retained and held copies")
 	noWait := command.Flags().Bool("no-wait", false, "return without waiting for the copy")
 	return setOperatorRunner(command, func(command *cobra.Command, client *operator.Operator, file *config.File, arguments []string) error {
 		cluster, clusterError := topology.ParseCluster(arguments[0])

@@ -31,7 +31,7 @@ func newShardRestoreCommand() *cobra.Command {
 		Args:    cobra.MinimumNArgs(1),
 	}
 	all := command.Flags().Bool("all", false, "restore every shard of the cluster that has lost its quorum")
-	writeOff := command.Flags().Bool("write-off", false, "give up, for good, acknowledged writes, bodies and retained copies that only the lost replicas held")
+	writeOff := command.Flags().Bool("write-off", false, "give up, for good, acknowledged writes, bodies, and retained and held copies that only the lost replicas held")
 	noWait := command.Flags().Bool("no-wait", false, "return without waiting until the shards serve")
 	return setOperatorRunner(command, func(command *cobra.Command, client *operator.Operator, _ *config.File, arguments []string) error {
 		cluster, clusterError := topology.ParseCluster(arguments[0])

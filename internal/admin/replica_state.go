@@ -17,5 +17,7 @@ func (s *Server) readReplica(_ context.Context, _ topology.NodeID, id topology.S
 	}
 	replica := group.GetStateMachine().(*shard.Shard)
 	status, err := replica.GetStatus()
-	return control.ReplicaState{Shipped: status.Shipped, CopyCount: replica.CountRetainedCopies()}, err
+	state := control.ReplicaState{Shipped: status.Shipped, CopyCount: replica.CountRetainedCopies()}
+	state.HoldPosition.Epoch, state.HoldPosition.Sequence = replica.FindLatestHold()
+	return state, err
 }

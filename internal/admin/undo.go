@@ -44,6 +44,8 @@ type UndoSummary struct {
 	RestoredCount, FailedCount int64
 	SkippedCount               int64 // They have held copies, but also content, or no delete to undo.
 	EvictedCount               int64 // Copies of any key that either cluster has deleted for lack of space.
+	// WrittenOffClusters have given up held copies in a shard restore or a rebuild.
+	WrittenOffClusters []topology.Site
 }
 
 // undoSourceRequest is the input of methodFindUndoSources. Its output has one result of Shard.FindUndoSource per object.
@@ -100,7 +102,7 @@ func (c *Client) UndoRemovals(ctx context.Context, request UndoRequest, visit fu
 		}
 		defer search.startPauseRenewal(ctx)()
 	}
-	run := &undoRun{heldSearch: search, request: request, visit: visit, summary: UndoSummary{EvictedCount: search.countEvictions()}}
+	run := &undoRun{heldSearch: search, request: request, visit: visit, summary: UndoSummary{EvictedCount: search.countEvictions(), WrittenOffClusters: search.listWriteOffs()}}
 	shards, ctx := errgroup.WithContext(ctx)
 	shards.SetLimit(drainListConcurrency)
 	for id := range topology.ShardID(search.taken.deployment.ShardCount) {
@@ -151,6 +153,15 @@ func (s *heldSearch) countEvictions() (count int64) {
 		}
 	}
 	return count
+}
+
+func (s *heldSearch) listWriteOffs() (clusters []topology.Site) {
+	for _, site := range topology.Clusters {
+		if s.taken.deployment.Clusters[site].LostHoldEpoch >= s.epochs.First {
+			clusters = append(clusters, site)
+		}
+	}
+	return clusters
 }
 
 func (r *undoRun) undoShard(ctx context.Context, id topology.ShardID) error {

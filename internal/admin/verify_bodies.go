@@ -9,6 +9,7 @@ import (
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/operator"
 	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/shard"
@@ -17,7 +18,7 @@ import (
 
 const (
 	methodListVoters transport.Method = 450 + iota
-	methodCheckBodies
+	_                                 // operator.MethodCheckBodies
 	methodFindBodyOwners
 	methodCountAbsentFragments
 )
@@ -50,12 +51,6 @@ type UnreadableObject struct {
 	RetainedEpoch object.Epoch `json:"retained_epoch,omitempty"`
 }
 
-// bodyCheckRequest holds the arguments of shard.Shard.CheckBodies.
-type bodyCheckRequest struct {
-	From           shard.BodyKey
-	IncludesPacked bool
-}
-
 func (s *Server) handleBodyChecks() {
 	host := s.options.Host
 	handleShard(s, methodListVoters, func(_ context.Context, led ledShard, _ struct{}) ([]topology.NodeID, error) {
@@ -75,8 +70,8 @@ func (s *Server) handleBodyChecks() {
 		func(ctx context.Context, _ topology.NodeID, request shardRequest[topology.DiskID]) (int, error) {
 			return s.options.Fragments.TakeInventory(ctx, request.Input, request.Shard)
 		})
-	transport.HandleJSON(s.options.Transport, methodCheckBodies, transport.AccessOperator,
-		func(ctx context.Context, _ topology.NodeID, request shardRequest[bodyCheckRequest]) (shard.BodyCheck, error) {
+	transport.HandleJSON(s.options.Transport, operator.MethodCheckBodies, transport.AccessOperator,
+		func(ctx context.Context, _ topology.NodeID, request shardRequest[operator.BodyCheckRequest]) (shard.BodyCheck, error) {
 			group := host.GetGroup(multiraft.GroupID(request.Shard))
 			if group == nil || group.GetID().IsControl() {
 				return shard.BodyCheck{}, fmt.Errorf("the node has no replica of shard %d", request.Shard)
@@ -149,7 +144,7 @@ func (v *verification) checkReplicas(ctx context.Context, address shardAddress, 
 		return total, fmt.Errorf("no replica of shard %d of cluster %s is reachable", address.id, address.cluster)
 	}
 	for index, node := range nodes {
-		if err := v.checkReplica(ctx, node, shardRequest[bodyCheckRequest]{address.id, bodyCheckRequest{IncludesPacked: index == 0}}, &total); err != nil {
+		if err := v.checkReplica(ctx, node, shardRequest[operator.BodyCheckRequest]{address.id, operator.BodyCheckRequest{IncludesPacked: index == 0}}, &total); err != nil {
 			return total, fmt.Errorf("read the bodies of shard %d on node %s: %w", address.id, node, err)
 		}
 	}
@@ -173,10 +168,10 @@ func (v *verification) findBodyOwners(ctx context.Context, address shardAddress,
 }
 
 // checkReplica adds the bodies of one replica to total.
-func (v *verification) checkReplica(ctx context.Context, node topology.NodeID, request shardRequest[bodyCheckRequest], total *shard.BodyCheck) error {
+func (v *verification) checkReplica(ctx context.Context, node topology.NodeID, request shardRequest[operator.BodyCheckRequest], total *shard.BodyCheck) error {
 	for {
 		attempt, cancel := context.WithTimeout(ctx, shardCallTimeout)
-		check, err := transport.CallJSON[shard.BodyCheck](attempt, v.client.transport, node, transport.LaneBulk, methodCheckBodies, request)
+		check, err := transport.CallJSON[shard.BodyCheck](attempt, v.client.transport, node, transport.LaneBulk, operator.MethodCheckBodies, request)
 		cancel()
 		v.updateProgress(func() { v.progress.BodyBytes += check.ByteCount })
 		total.BodyCount, total.ByteCount = total.BodyCount+check.BodyCount, total.ByteCount+check.ByteCount

@@ -81,6 +81,7 @@ var commandTypes = map[string]reflect.Type{
 	"end_forwarding":   reflect.TypeFor[EndForwarding](),
 	"record_shipped":   reflect.TypeFor[RecordShipped](),
 	"record_copies":    reflect.TypeFor[RecordRetainedCopies](),
+	"record_holds":     reflect.TypeFor[RecordHeldCopies](),
 	"record_serving":   reflect.TypeFor[RecordServing](),
 
 	"register_disks":         reflect.TypeFor[RegisterDisks](),
@@ -172,9 +173,9 @@ func (c *Configuration) Apply(command Command, now time.Time) (_ *Configuration,
 	if err := command.apply(next, now); err != nil {
 		return nil, err
 	}
-	// A slow drain changes its summary often, and an import its progress, which must not invalidate the plans of other commands.
+	// A slow drain changes its summary often, an import its progress and a shard its held copies, which must not invalidate the plans of other commands.
 	commandType := reflect.Indirect(reflect.ValueOf(command)).Type()
-	isSummary := commandType == reflect.TypeFor[RecordBacklogSummary]() || commandType == reflect.TypeFor[RecordImportProgress]()
+	isSummary := commandType == reflect.TypeFor[RecordBacklogSummary]() || commandType == reflect.TypeFor[RecordImportProgress]() || commandType == reflect.TypeFor[RecordHeldCopies]()
 	if !isSummary && (next.CatalogRevision == c.CatalogRevision || next.Epoch != c.Epoch) {
 		next.recordTopologyChanges(c)
 		next.TopologyRevision = next.Revision + 1

@@ -167,6 +167,11 @@ type Cluster struct {
 	AreCopiesCounted bool `json:"are_copies_counted,omitempty"`
 	// LostResults holds the drained epochs whose counts and lists of keys each shard lost in a restore or rebuild.
 	LostResults map[topology.ShardID]EpochRange `json:"lost_results,omitempty"`
+	// HoldPositions holds what each shard with held copies last reported, at HoldsRecordedAt or before.
+	HoldPositions   map[topology.ShardID]HoldPosition `json:"hold_positions,omitempty"`
+	HoldsRecordedAt time.Time                         `json:"holds_recorded_at,omitzero"`
+	// LostHoldEpoch is the highest epoch of which a restore or rebuild has written off held copies.
+	LostHoldEpoch object.Epoch `json:"lost_hold_epoch,omitempty"`
 }
 
 // DefaultMinDrainRate is the initial and the lowest Settings.MinDrainRate. It guarantees that a drain ends.

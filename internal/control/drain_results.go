@@ -25,8 +25,9 @@ func (r EpochRange) Contains(epoch object.Epoch) bool { return r.First <= epoch 
 
 // ReplicaState is what one replica of a shard has applied. It is zero for an empty one.
 type ReplicaState struct {
-	Shipped   object.Version `json:"shipped"`
-	CopyCount int64          `json:"copy_count"`
+	Shipped      object.Version `json:"shipped"`
+	CopyCount    int64          `json:"copy_count"`
+	HoldPosition HoldPosition   `json:"hold_position,omitzero"` // In a command, it needs release.VersionRecoveryRules.
 }
 
 // RecordRetainedCopies updates Cluster.CopyCounts.
@@ -65,6 +66,11 @@ func (r RecordRetainedCopies) apply(c *Configuration, _ time.Time) error {
 
 // GetClusterVersion implements release.VersionedCommand.
 func (r RestoreShards) GetClusterVersion() release.ClusterVersion {
+	if slices.ContainsFunc(r.Plans, func(plan RestorePlan) bool {
+		return plan.SeedState != nil && plan.SeedState.HoldPosition != HoldPosition{}
+	}) {
+		return release.VersionRecoveryRules
+	}
 	if slices.ContainsFunc(r.Plans, func(plan RestorePlan) bool { return plan.SeedState != nil }) {
 		return release.VersionKeyUnits
 	}
@@ -88,8 +94,8 @@ func (c *Cluster) addLostResults(shard topology.ShardID, epochs EpochRange) {
 	c.LostResults[shard] = EpochRange{First: min(lost.First, epochs.First), Last: max(lost.Last, epochs.Last)}
 }
 
-// revertDrainResults records what shard loses by starting again from seed. Only writeOff permits the loss of retained copies.
-func (c *Configuration) revertDrainResults(site topology.Site, shard topology.ShardID, seed ReplicaState, writeOff bool) error {
+// revertDrainResults records what shard loses by starting again from seed. Only writeOff permits the loss of retained and held copies.
+func (c *Configuration) revertDrainResults(site topology.Site, shard topology.ShardID, seed ReplicaState, writeOff bool, now time.Time) error {
 	cluster := c.Clusters[site]
 	if count := cluster.CopyCounts[shard]; count > seed.CopyCount && !writeOff {
 		return fmt.Errorf("%w: shard %d of cluster %s had %d, and its surviving replica is known to have %d of them; start its nodes on their disks, or give the copies up with --write-off",
@@ -99,7 +105,7 @@ func (c *Configuration) revertDrainResults(site topology.Site, shard topology.Sh
 	for _, record := range c.ListSettledSince(site, seed.Shipped) {
 		cluster.addLostResults(shard, EpochRange{First: record.Epoch, Last: record.Epoch})
 	}
-	return nil
+	return c.revertHeldCopies(site, shard, seed.HoldPosition, writeOff, now)
 }
 
 // CheckUncountedCopies stands in for revertDrainResults until the copies of site have been counted. It returns
@@ -133,6 +139,7 @@ func (c *Configuration) ListSettledSince(site topology.Site, shipped object.Vers
 // mergeDrainResults adds what other, the same cluster in a replaced control group, knows.
 func (c *Cluster) mergeDrainResults(other *Cluster) {
 	c.AreCopiesCounted = c.AreCopiesCounted || other.AreCopiesCounted
+	c.mergeHeldCopies(other)
 	for shard, epochs := range other.LostResults {
 		c.addLostResults(shard, epochs)
 	}

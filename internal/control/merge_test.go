@@ -38,8 +38,8 @@ var mergeClasses = map[reflect.Type]fieldClasses{
 	},
 	reflect.TypeFor[Cluster](): {
 		merged:   []string{"Incarnation", "Rebuilding", "Placement", "InitialPlacement", "Departing", "Repairing", "Restores", "UnfencedDeletions"},
-		combined: []string{"ForcedIncarnation", "CopyCounts", "AreCopiesCounted", "LostResults"},
-		kept:     []string{"BodyWriteOffs", "Reconciling"},
+		combined: []string{"ForcedIncarnation", "CopyCounts", "AreCopiesCounted", "LostResults", "HoldPositions", "LostHoldEpoch"},
+		kept:     []string{"BodyWriteOffs", "Reconciling", "HoldsRecordedAt"},
 		reset:    []string{"Health"},
 	},
 	reflect.TypeFor[Settings]():    {merged: []string{"AutomaticFailover", "RepairDelay", "MinDrainRate", "MaxFailoverLag", "Retention", "ErasureDeadline", "DefaultConsistency", "StaleCacheLifetime"}},

@@ -15,7 +15,7 @@ type RebuildCluster struct {
 	Cluster     topology.Site
 	Incarnation uint32 // The incarnation that is lost.
 	Nodes       []topology.Node
-	// WriteOff permits the loss of the cluster's undrained epochs and retained copies.
+	// WriteOff permits the loss of the cluster's undrained epochs, and of its retained and held copies.
 	WriteOff bool
 }
 
@@ -36,11 +36,11 @@ func (r RebuildCluster) apply(c *Configuration, now time.Time) error {
 	}
 	c.settleEpochs(r.Cluster, c.Epoch, EpochAbandoned, DrainDates{}, now)
 	for shard := topology.ShardID(0); int(shard) < c.ShardCount && c.ClusterVersion >= release.VersionKeyUnits; shard++ {
-		if err := c.revertDrainResults(r.Cluster, shard, ReplicaState{}, r.WriteOff); err != nil {
+		if err := c.revertDrainResults(r.Cluster, shard, ReplicaState{}, r.WriteOff, now); err != nil {
 			return err
 		}
 	}
-	lostResults := c.Clusters[r.Cluster].LostResults
+	lostResults, lostHoldEpoch := c.Clusters[r.Cluster].LostResults, c.Clusters[r.Cluster].LostHoldEpoch
 	c.AwaitedNodes = nil // The cluster that waits for them is never the primary.
 	for _, node := range c.ListNodes(r.Cluster) {
 		c.retireNode(node.ID)
@@ -52,6 +52,7 @@ func (r RebuildCluster) apply(c *Configuration, now time.Time) error {
 		return err
 	}
 	c.Clusters[r.Cluster].Rebuilding, c.Clusters[r.Cluster].LostResults = true, lostResults
+	c.Clusters[r.Cluster].LostHoldEpoch = lostHoldEpoch
 	c.Clusters[r.Cluster].AreCopiesCounted = c.ClusterVersion >= release.VersionKeyUnits // It has none.
 	return nil
 }

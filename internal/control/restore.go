@@ -52,7 +52,7 @@ func (c *Cluster) getHighestIncarnation() uint32 {
 type RestoreShards struct {
 	Cluster topology.Site
 	Plans   []RestorePlan
-	// WriteOff permits the loss of writes that the shards acknowledged and never shipped, and of their retained copies.
+	// WriteOff permits the loss of writes that the shards acknowledged and never shipped, and of their retained and held copies.
 	WriteOff bool
 }
 
@@ -90,7 +90,7 @@ func (r RestoreShards) apply(c *Configuration, now time.Time) error {
 			return err
 		}
 		if plan.SeedState != nil {
-			if err := c.revertDrainResults(r.Cluster, plan.Shard, *plan.SeedState, r.WriteOff); err != nil {
+			if err := c.revertDrainResults(r.Cluster, plan.Shard, *plan.SeedState, r.WriteOff, now); err != nil {
 				return err
 			}
 		}

@@ -111,7 +111,7 @@ func (o *Operator) WaitUntilSettled(ctx context.Context) (*control.Configuration
 // Rebuild replaces the lost cluster with running, empty nodes and starts the
 // copy from the primary. writeOff permits the loss of what the primary lacks.
 func (o *Operator) Rebuild(ctx context.Context, cluster topology.Site, nodes []topology.Node, writeOff bool) error {
-	if err := o.startRebuild(ctx, cluster, nodes, writeOff); err != nil || !writeOff {
+	if err := o.startRebuild(ctx, cluster, nodes, writeOff, false); err != nil || !writeOff {
 		return err
 	}
 	return o.writeOffBodies(ctx, cluster, nil)
@@ -124,7 +124,8 @@ func (o *Operator) WaitUntilRebuilt(ctx context.Context, cluster topology.Site) 
 	})
 }
 
-func (o *Operator) startRebuild(ctx context.Context, cluster topology.Site, nodes []topology.Node, writeOff bool) error {
+// startRebuild reads every body of the primary, unless writeOff or isSourceRead is set.
+func (o *Operator) startRebuild(ctx context.Context, cluster topology.Site, nodes []topology.Node, writeOff, isSourceRead bool) error {
 	if err := o.checkRunning(ctx, nodes); err != nil {
 		return err
 	}
@@ -145,14 +146,19 @@ func (o *Operator) startRebuild(ctx context.Context, cluster topology.Site, node
 	if o.countLedShards(ctx, cluster, probeTimeout) == configuration.ShardCount {
 		return fmt.Errorf("cluster %s serves all of its shards, so it needs no rebuild; use node replace", cluster)
 	}
+	command := control.RebuildCluster{Cluster: cluster, Incarnation: incarnation, Nodes: nodes, WriteOff: writeOff}
 	if !writeOff {
 		if err := configuration.CheckUncountedCopies(cluster, object.Version{}, time.Now()); err != nil {
 			return err
 		}
-		if err := o.checkSource(ctx, cluster, listShards(configuration.ShardCount)); err != nil {
+		start := time.Now()
+		if err := o.checkLastCopies(ctx, command, cluster, listShards(configuration.ShardCount), isSourceRead); err != nil {
 			return err
 		}
+		if !isSourceRead && time.Since(start) > probeTimeout { // The cluster may have returned meanwhile.
+			return o.startRebuild(ctx, cluster, nodes, writeOff, true)
+		}
 	}
-	_, err = o.Submit(ctx, control.RebuildCluster{Cluster: cluster, Incarnation: incarnation, Nodes: nodes, WriteOff: writeOff})
+	_, err = o.Submit(ctx, command)
 	return err
 }

@@ -32,14 +32,15 @@ type clusterInventory map[topology.NodeID]multiraft.Inventory
 // RestoreShards starts a new incarnation of those of candidates that have lost their quorum in cluster,
 // and returns them. Nil selects every shard. writeOff permits the loss of what the other cluster lacks.
 func (o *Operator) RestoreShards(ctx context.Context, cluster topology.Site, candidates []topology.ShardID, writeOff bool) ([]topology.ShardID, error) {
-	restored, err := o.startRestores(ctx, cluster, candidates, writeOff)
+	restored, err := o.startRestores(ctx, cluster, candidates, writeOff, false)
 	if err == nil && writeOff { // This includes the restores that an earlier run has started.
 		err = o.writeOffBodies(ctx, cluster, candidates)
 	}
 	return restored, err
 }
 
-func (o *Operator) startRestores(ctx context.Context, cluster topology.Site, candidates []topology.ShardID, writeOff bool) ([]topology.ShardID, error) {
+// startRestores reads the bodies of the lost shards in the other cluster, unless writeOff or isSourceRead is set.
+func (o *Operator) startRestores(ctx context.Context, cluster topology.Site, candidates []topology.ShardID, writeOff, isSourceRead bool) ([]topology.ShardID, error) {
 	configuration, err := o.Refresh(ctx)
 	if err != nil {
 		return nil, err
@@ -97,13 +98,17 @@ func (o *Operator) startRestores(ctx context.Context, cluster topology.Site, can
 		command.Plans = append(command.Plans, plan)
 	}
 	if !writeOff {
-		if err := o.checkSource(ctx, cluster, lost); err != nil {
-			return nil, err
+		start := time.Now()
+		if err := o.checkLastCopies(ctx, command, cluster, lost, isSourceRead); err != nil {
+			return lost, err
+		}
+		if !isSourceRead && time.Since(start) > probeTimeout { // The plans are outdated, and replicas may have returned.
+			return o.startRestores(ctx, cluster, lost, writeOff, true)
 		}
 	}
 	if _, err = o.Submit(ctx, command); errors.Is(err, control.ErrConflict) && o.hasEpochBegunSince(ctx, configuration) {
 		// The loss of these shards starts an automatic failover at about the same time.
-		return o.startRestores(ctx, cluster, lost, writeOff)
+		return o.startRestores(ctx, cluster, lost, writeOff, true)
 	}
 	return lost, err
 }

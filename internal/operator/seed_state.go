@@ -6,6 +6,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/network/transport"
+	"github.com/epochstore/epochstore/internal/release"
 )
 
 // MethodReadReplica takes a shard ID and returns the node's control.ReplicaState, also without a quorum. Package admin serves it.
@@ -20,6 +21,9 @@ func (o *Operator) fetchSeedState(ctx context.Context, plan control.RestorePlan)
 	}
 	if len(o.GetConfiguration().ListSettledSince(plan.Seed.Node.GetSite(), state.Shipped)) > 0 {
 		state.CopyCount = 0 // Its copies may have expired since, and must not count for those of the drains that it missed.
+	}
+	if o.GetConfiguration().ClusterVersion < release.VersionRecoveryRules {
+		state.HoldPosition = control.HoldPosition{}
 	}
 	return &state, nil
 }

@@ -45,6 +45,24 @@ func (r *sourceReport) hasLostBodies(shard topology.ShardID) bool {
 	return slices.Contains(r.LostBodyGroups, uint32(shard)) || (r.Usage.LostBodies > 0 && len(r.LostBodyGroups) == 0)
 }
 
+// checkLastCopies returns an error unless the peer of cluster can replace the replicas of shards, which command discards.
+// It reads their bodies, unless isSourceRead is set.
+func (o *Operator) checkLastCopies(ctx context.Context, command control.Command, cluster topology.Site, shards []topology.ShardID, isSourceRead bool) error {
+	if err := o.checkSource(ctx, cluster, shards); err != nil {
+		return err
+	}
+	configuration := o.GetConfiguration()
+	if _, err := configuration.Apply(command, time.Now()); errors.Is(err, control.ErrUndrained) { // The control group would refuse, after the long read.
+		return err
+	}
+	if !isSourceRead {
+		if err := o.readSource(ctx, cluster, shards); err != nil {
+			return err
+		}
+	}
+	return configuration.CheckUnrecordedHolds(cluster, time.Now())
+}
+
 // checkSource returns ErrIncompleteSource unless, within bootTimeout, each of
 // shards has a quorum, no unreadable pack and no lost body in the peer of cluster.
 func (o *Operator) checkSource(ctx context.Context, cluster topology.Site, shards []topology.ShardID) error {

@@ -51,6 +51,8 @@ type ShardReport struct {
 	Stable       object.Version    `json:"stable,omitzero"`
 	Backlog      control.Backlog   `json:"backlog,omitzero"`
 	CopyCount    int64             `json:"copy_count,omitempty"` // Of retained copies.
+	// HoldPosition is zero unless the shard has held copies.
+	HoldPosition control.HoldPosition `json:"hold_position,omitzero"`
 	// RestoredIncarnation is the Incarnation of the shard's latest restore, or zero.
 	RestoredIncarnation uint32 `json:"restored_incarnation,omitempty"`
 	// ReconciledIncarnation is the latest incarnation, restored or forced, whose reconciliation has finished, or zero.

@@ -27,6 +27,9 @@ func planBookkeeping(v *view) control.Command {
 	if isUrgent { // Before the drain is recorded, which lets a restore proceed without a write-off.
 		return copies
 	}
+	if command := v.planHoldPositions(); command != nil { // For the same reason.
+		return command
+	}
 	for _, site := range topology.Clusters {
 		if through := v.getShards(site).GetShippedThrough(c.ShardCount); len(c.ListDrainable(site, through)) > 0 && v.hasCopiedToForcedPeer(site) {
 			if dates, isKnown := v.findDrainDates(site, through); isKnown {

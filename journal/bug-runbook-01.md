@@ -1,0 +1,22 @@
+# runbook-01 (K-1): `rebuild` discards the only held copies
+
+- Class: LOSS
+- State: fixed
+- Found by: reading, confirmed by an independent test of the operator's procedures
+- Test: `TestLossOfHeldCopiesNeedsAWriteOff` (test/simulation), `TestHeldCopiesNeedAWriteOffUntilTheyExpire` (internal/control)
+- Cost: while a cluster has held copies, seven days by default, its rebuild needs `--write-off`, as does a shard restore from a replica that lacks some. One control command per cluster every 5 s while their number rises
+
+The old primary's deletes drained, so only the other cluster held copies. That cluster became the standby and was rebuilt without `--write-off`. `drain undo` then restored nothing, and reported success.
+
+**Cause.** The control group counted only superseded copies. Held copies were assumed to exist in both clusters.
+
+**Fix.** Each leader reports the end of its shard's held copies, and the control group records it for both clusters. A rebuild, and a shard restore from a seed that has not reached that position, refuse without `--write-off`.
+The refusal names the shard and the epoch. After a write-off, `drain undo` says that objects may be missing. At cluster version 4, which records nothing, any failover whose copies have not expired refuses.
+The reproducer's `rebuild` is therefore refused, and its undo restores all objects.
+
+`TestRestoreFromOldReplicaNeedsAWriteOffForHeldCopiesAndKeepsNoPurgedOne` restored a shard from a seed without its latest held copies. It now requires the refusal, and then writes them off.
+
+**Rejected.** Refusing only for copies that the other cluster lacks. Equal counts do not prove equal sets: each cluster holds the content that it had, and evicts on its own.
+A comparison needs the stopped cluster's list, or a digest that changes with every delete. So the command also refuses where the other cluster has every copy.
+
+**Limits.** The record follows the shard by a report interval for its first copy, and by up to 5 s for later ones. A seed that lags by less can lose those without a question.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/gateway"
@@ -26,6 +27,7 @@ type heldSearch struct {
 	client   *Client
 	taken    *snapshot
 	clusters []topology.Site // The primary first, since a restore writes there.
+	periods  []control.HoldPeriod
 	epochs   control.EpochRange
 	prefix   object.Key
 }
@@ -46,7 +48,7 @@ func (c *Client) startHeldSearch(ctx context.Context, epoch object.Epoch, bucket
 		return nil, fmt.Errorf("no failover has ended epoch %d, so it has no held copies; the current epoch is %d", epoch, current.Epoch)
 	}
 	primary := topology.GetOwner(current.Epoch)
-	search := &heldSearch{client: c, clusters: []topology.Site{primary}, epochs: selectHoldEpochs(epoch, periods), prefix: object.Key{Name: prefix}}
+	search := &heldSearch{client: c, clusters: []topology.Site{primary}, periods: periods, epochs: selectHoldEpochs(epoch, periods), prefix: object.Key{Name: prefix}}
 	if !current.Clusters[primary.GetPeer()].Rebuilding {
 		search.clusters = append(search.clusters, primary.GetPeer())
 	}
@@ -58,6 +60,13 @@ func (c *Client) startHeldSearch(ctx context.Context, epoch object.Epoch, bucket
 		search.prefix.Bucket, err = names.findID(bucket)
 	}
 	return search, err
+}
+
+// isDeletedAfterPeriod reports whether the key of source got new content, and that was deleted after the hold periods of the search.
+func (s *heldSearch) isDeletedAfterPeriod(source gateway.RestorationSource) bool {
+	return source.DeletedAt != 0 && !slices.ContainsFunc(s.periods, func(period control.HoldPeriod) bool {
+		return period.IsOpen(time.UnixMilli(source.DeletedAt), control.HoldDuration)
+	})
 }
 
 // heldVersions is the held copies and markers of one object, each with the clusters that have it.
@@ -93,9 +102,9 @@ func (s *heldSearch) listShard(ctx context.Context, id topology.ShardID) (map[st
 			}
 			for _, held := range page.Keys {
 				if source := objects[held.Key.Name].find(held.Version); source != nil {
-					source.Clusters = append(source.Clusters, cluster)
+					source.Clusters, source.DeletedAt = append(source.Clusters, cluster), max(source.DeletedAt, held.DeletedAt)
 				} else {
-					objects[held.Key.Name] = append(objects[held.Key.Name], gateway.RestorationSource{Version: held.Version, Clusters: []topology.Site{cluster}})
+					objects[held.Key.Name] = append(objects[held.Key.Name], gateway.RestorationSource{Version: held.Version, Clusters: []topology.Site{cluster}, DeletedAt: held.DeletedAt})
 				}
 			}
 			from = page.Next

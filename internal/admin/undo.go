@@ -183,7 +183,9 @@ func (r *undoRun) undoPage(ctx context.Context, address shardAddress, names []st
 	for index, name := range names {
 		request.Objects[index].Key = object.Key{Bucket: r.prefix.Bucket, Name: name}
 		for _, source := range objects[name] {
-			request.Objects[index].Held = append(request.Objects[index].Held, source.Version)
+			if !r.isDeletedAfterPeriod(source) {
+				request.Objects[index].Held = append(request.Objects[index].Held, source.Version)
+			}
 		}
 	}
 	sources, err := callShard[[]*object.VersionInfo](ctx, r.client, address, methodFindUndoSources, request)

@@ -42,8 +42,9 @@ type Restoration struct {
 
 // RestorationSource names one content of a key.
 type RestorationSource struct {
-	Version  object.VersionInfo
-	Clusters []topology.Site // Those that hold a copy, in the order in which to try them. It is empty for a live version.
+	Version   object.VersionInfo
+	Clusters  []topology.Site // Those that hold a copy, in the order in which to try them. It is empty for a live version.
+	DeletedAt int64           `json:"-"` // As in shard.HeldKey. Only the operator's command reads it.
 	// Predecessors are the held contents that Version has replaced as the null version. An edit that was made on one may govern Version.
 	Predecessors []RestorationSource `json:",omitempty"`
 }

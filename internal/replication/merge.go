@@ -82,6 +82,7 @@ func (w *worker) setHoldRule(merge *shard.Merge) {
 	configuration := w.options.GetConfiguration()
 	cluster := configuration.Clusters[w.cluster]
 	merge.HoldEpoch = configuration.GetHoldEpoch(w.options.ReadDeploymentTime())
+	merge.RecordsDeleteDates = configuration.ClusterVersion >= release.VersionRecoveryRules
 	merge.IsCompleteCopy = cluster.AwaitsCopy(w.ID) || (cluster.Reconciling && configuration.GetPrimary() != w.cluster)
 	if merge.IsRestore = merge.HoldEpoch != 0 && cluster.IsRestoring(w.ID); !merge.IsRestore {
 		merge.BacklogStarts = nil

@@ -5276,8 +5276,8 @@ func (z MarkPackChecked) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Merge) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 19
-	o = append(o, 0xdc, 0x0, 0x13)
+	// array header, size 20
+	o = append(o, 0xdc, 0x0, 0x14)
 	o = msgp.AppendUint32(o, uint32(z.Epoch))
 	o = msgp.AppendUint64(o, z.Revision)
 	o = msgp.AppendUint64(o, z.SenderIncarnation)
@@ -5332,6 +5332,7 @@ func (z *Merge) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.RecordsDeleteDates)
 	return
 }
 
@@ -5614,6 +5615,14 @@ func (z *Merge) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RecordsDeleteDates, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RecordsDeleteDates")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5644,6 +5653,7 @@ func (z *Merge) Msgsize() (s int) {
 	for za0004 := range z.Ceilings {
 		s += 1 + z.Ceilings[za0004].Key.Msgsize() + z.Ceilings[za0004].Ceiling.Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 
@@ -12603,8 +12613,8 @@ func (z *replacedState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *retainedContent) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendBool(o, z.OwnsBody)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Copies)))
 	for za0001 := range z.Copies {
@@ -12631,6 +12641,7 @@ func (z *retainedContent) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendInt64(o, z.DeletedAt)
 	return
 }
 
@@ -12775,6 +12786,14 @@ func (z *retainedContent) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.DeletedAt, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DeletedAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -12798,6 +12817,7 @@ func (z *retainedContent) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.Uint32Size + msgp.Uint64Size + z.Held.Record.Msgsize()
 	}
+	s += msgp.Int64Size
 	return
 }
 

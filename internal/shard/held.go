@@ -43,10 +43,11 @@ type Hold struct {
 	EvictedAt                  int64 // Unix milliseconds, of the latest eviction.
 }
 
-// holdRule says what the current command holds. The zero holdRule holds nothing.
+// holdRule says what the current command holds. Without an epoch, it holds nothing.
 type holdRule struct {
-	epoch        object.Epoch // Content of this or an earlier epoch is held, under this one.
-	skipsMarkers bool
+	epoch              object.Epoch // Content of this or an earlier epoch is held, under this one.
+	skipsMarkers       bool
+	recordsDeleteDates bool // It applies outside a hold period too.
 	// These are Merge.IsRestore and Merge.BacklogStarts.
 	isRestore         bool
 	peerBacklogStarts []object.Version

@@ -13,6 +13,8 @@ import (
 type HeldKey struct {
 	Key     object.Key // Of the object.
 	Version object.VersionInfo
+	// DeletedAt is zero, or the date in Unix milliseconds of a delete of the content that replaced Version.
+	DeletedAt int64 `json:",omitempty"`
 }
 
 // HeldPage is a part of a shard's held copies.
@@ -39,7 +41,7 @@ func (s *Shard) ListHeld(first, last object.Epoch, prefix object.Key, from []byt
 		key := decodeRetainedKey(rowKey)
 		isPurged, err := row.isPurged(source, key)
 		if !isPurged {
-			page.Keys = append(page.Keys, HeldKey{Key: key, Version: row.getContent().GetVersionInfo()})
+			page.Keys = append(page.Keys, HeldKey{Key: key, Version: row.getContent().GetVersionInfo(), DeletedAt: row.DeletedAt})
 		}
 		return err
 	})

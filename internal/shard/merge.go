@@ -44,11 +44,12 @@ type Merge struct {
 	// TracksKnownChanges makes the shard store the edits and versions that it cannot merge yet, and apply the stored edits to a late body.
 	TracksKnownChanges bool
 	Ceilings           []copiedCeiling // See Shard.AttachWrittenOffCeilings.
+	RecordsDeleteDates bool            // See transaction.recordDeleteDate. The receiver sets it.
 }
 
 // GetClusterVersion implements release.VersionedCommand.
 func (m *Merge) GetClusterVersion() release.ClusterVersion {
-	if m.TracksKnownChanges || len(m.Ceilings) > 0 {
+	if m.TracksKnownChanges || len(m.Ceilings) > 0 || m.RecordsDeleteDates {
 		return release.VersionRecoveryRules
 	}
 	if m.HoldEpoch != 0 || m.StoresCeilings || m.ReceivedAt != 0 {
@@ -209,7 +210,7 @@ func (m *Merge) apply(tx *transaction) (any, error) {
 		return nil, err
 	}
 	tx.state.observeEpochAndRevision(m.Epoch, m.Revision)
-	tx.hold = holdRule{epoch: m.HoldEpoch, skipsMarkers: m.IsCompleteCopy, isRestore: m.IsRestore, peerBacklogStarts: m.BacklogStarts}
+	tx.hold = holdRule{epoch: m.HoldEpoch, skipsMarkers: m.IsCompleteCopy, isRestore: m.IsRestore, peerBacklogStarts: m.BacklogStarts, recordsDeleteDates: m.RecordsDeleteDates}
 	tx.mergeTime = m.ReceivedAt
 	defer func() {
 		tx.mergeTime = 0

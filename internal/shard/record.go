@@ -106,6 +106,9 @@ func (tx *transaction) replaceRecord(row *recordRow, record *object.Record, body
 	if err := tx.holdMarker(row, record); err != nil {
 		return err
 	}
+	if err := tx.recordDeleteDate(row, record); err != nil {
+		return err
+	}
 	if record.Content.Version != row.storedVersion {
 		tx.watches.recordReplacement(row.key, &row.Record)
 		if err := tx.holdOrReleaseContent(row, record.Content.Version); err != nil {

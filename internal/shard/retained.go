@@ -22,6 +22,8 @@ type retainedContent struct {
 	OwnsBody bool           // The row holds the inline body, or a reference to each blob.
 	Copies   []retainedCopy // At most one per epoch.
 	Held     *heldCopy
+	// DeletedAt is the date, in Unix milliseconds, of the key's last delete after the hold period of a copy, or zero. See recordDeleteDate.
+	DeletedAt int64
 }
 
 func (r *retainedContent) isEmpty() bool { return len(r.Copies) == 0 && r.Held == nil }

@@ -1,0 +1,48 @@
+package shard
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/object"
+)
+
+// The delete of a null version leaves no marker, and its tombstone is collected. If an upload had replaced the content of
+// a copy, nothing would show whether that delete was one to undo. So the delete stores its date in the copies of its key.
+
+// maxDatedCopyCount bounds the rows that one delete reads. An unversioned key has about one copy for each failover.
+const maxDatedCopyCount = 16
+
+// hasCopiesOfClosedPeriod reports whether the shard has a copy for whose undo a delete under holdEpoch may be too late.
+func (s *state) hasCopiesOfClosedPeriod(holdEpoch object.Epoch) bool {
+	return slices.ContainsFunc(s.Holds, func(hold Hold) bool { return hold.CopyCount > 0 && hold.Epoch != holdEpoch }) ||
+		slices.ContainsFunc(s.Retention, func(r epochRetention) bool { return r.CopyCount > 0 && r.Epoch != holdEpoch })
+}
+
+// recordDeleteDate sets DeletedAt in the copies of the null version, if record, which is about to replace that of row, deletes its content.
+func (tx *transaction) recordDeleteDate(row *recordRow, record *object.Record) error {
+	if !tx.hold.recordsDeleteDates || !record.Content.Deleted || !row.key.IsObject() || !row.Record.HasContent() || !tx.state.hasCopiesOfClosedPeriod(tx.hold.epoch) {
+		return nil
+	}
+	var rowKeys [][]byte
+	lower, readCount := append(appendObjectKey(nil, prefixRetained, row.key), 0), 0
+	err := scanValues(tx.batch, lower, makeUpperBound(lower), func(rowKey []byte, copies *retainedContent) bool {
+		if len(rowKey) == len(lower)-1+retainedKeySuffixSize && copies.getRecord().GetVersionID() == object.NullVersionID {
+			rowKeys = append(rowKeys, bytes.Clone(rowKey))
+		}
+		readCount++
+		return readCount < maxDatedCopyCount
+	})
+	if err != nil {
+		return err
+	}
+	for _, rowKey := range rowKeys {
+		retained, err := tx.loadRetained(rowKey)
+		if err != nil {
+			return err
+		}
+		retained.DeletedAt = max(retained.DeletedAt, record.GetDate().Time)
+		tx.setRow(rowKey, &retained.retainedContent, retained.body)
+	}
+	return nil
+}

@@ -3,8 +3,8 @@
 - Class: LOSS
 - State: fixed
 - Found by: reading, confirmed by an independent test of the operator's procedures
-- Test: `TestLossOfHeldCopiesNeedsAWriteOff` (test/simulation), `TestHeldCopiesNeedAWriteOffUntilTheyExpire` (internal/control)
-- Cost: while a cluster has held copies, seven days by default, its rebuild needs `--write-off`, as does a shard restore from a replica that lacks some. One control command per cluster every 5 s while their number rises
+- Test: `TestLossOfHeldCopiesNeedsAWriteOff` (test/simulation), `TestHeldCopiesNeedAWriteOffUntilTheyExpire` and `TestOldPrimaryNeedsNoWriteOffWhileItsPeerHasEveryHeldCopy` (internal/control)
+- Cost: while a cluster has held copies that the other may lack, seven days by default, its rebuild needs `--write-off`, as does a shard restore from a replica that lacks some. One control command per cluster every 5 s while their number rises
 
 The old primary's deletes drained, so only the other cluster held copies. That cluster became the standby and was rebuilt without `--write-off`. `drain undo` then restored nothing, and reported success.
 
@@ -14,9 +14,10 @@ The old primary's deletes drained, so only the other cluster held copies. That c
 The refusal names the shard and the epoch. After a write-off, `drain undo` says that objects may be missing. At cluster version 4, which records nothing, any failover whose copies have not expired refuses.
 The reproducer's `rebuild` is therefore refused, and its undo restores all objects.
 
-`TestRestoreFromOldReplicaNeedsAWriteOffForHeldCopiesAndKeepsNoPurgedOne` restored a shard from a seed without its latest held copies. It now requires the refusal, and then writes them off.
+The first version refused for any held copy. Two existing tests then needed `--write-off` in the commonest case, the old primary after an ordinary failback, and that option also skips the read of [runbook-02](bug-runbook-02.md).
+That case is now exempt, because there the primary provably has every copy: `areHeldCopiesOnPeer` has the argument.
 
-**Rejected.** Refusing only for copies that the other cluster lacks. Equal counts do not prove equal sets: each cluster holds the content that it had, and evicts on its own.
-A comparison needs the stopped cluster's list, or a digest that changes with every delete. So the command also refuses where the other cluster has every copy.
+**Rejected.** Comparing the clusters in general. Equal counts do not prove equal sets: each cluster holds the content that it had, and evicts on its own.
+A comparison needs the stopped cluster's list, or a digest that changes with every delete. So after a second change of epoch the command also refuses where the other cluster has every copy.
 
 **Limits.** The record follows the shard by a report interval for its first copy, and by up to 5 s for later ones. A seed that lags by less can lose those without a question.

@@ -18,6 +18,6 @@ func (s *Server) readReplica(_ context.Context, _ topology.NodeID, id topology.S
 	replica := group.GetStateMachine().(*shard.Shard)
 	status, err := replica.GetStatus()
 	state := control.ReplicaState{Shipped: status.Shipped, CopyCount: replica.CountRetainedCopies()}
-	state.HoldPosition.Epoch, state.HoldPosition.Sequence = replica.FindLatestHold()
+	state.HoldPosition.Epoch, state.HoldPosition.Sequence, state.HoldPosition.HasEvicted = replica.FindLatestHold()
 	return state, err
 }

@@ -3,7 +3,6 @@ package control
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/object"
@@ -16,8 +15,9 @@ import (
 
 // HoldPosition is the end of the held copies of a shard. A replica with an equal or higher one has each of them. It is zero without any.
 type HoldPosition struct {
-	Epoch    object.Epoch `json:"epoch"`
-	Sequence uint64       `json:"sequence"`
+	Epoch      object.Epoch `json:"epoch"`
+	Sequence   uint64       `json:"sequence"`
+	HasEvicted bool         `json:"has_evicted,omitempty"` // Some copies of Epoch were deleted for lack of space.
 }
 
 // Compare orders positions as the shard reaches them.
@@ -66,10 +66,10 @@ func (c *Cluster) setHoldPosition(shard topology.ShardID, position HoldPosition)
 	}
 }
 
-// revertHeldCopies records what shard loses by starting again from a replica at seed. Only writeOff permits the loss of copies that have not expired.
+// revertHeldCopies records what shard loses by starting again from a replica at seed. Only writeOff permits the loss of copies that have not expired, and that the peer may lack.
 func (c *Configuration) revertHeldCopies(site topology.Site, shard topology.ShardID, seed HoldPosition, writeOff bool, now time.Time) error {
 	cluster := c.Clusters[site]
-	if recorded := cluster.HoldPositions[shard]; recorded.Compare(seed) > 0 && !c.HasHoldExpired(recorded.Epoch, now) {
+	if recorded := cluster.HoldPositions[shard]; recorded.Compare(seed) > 0 && !c.HasHoldExpired(recorded.Epoch, now) && !c.areHeldCopiesOnPeer(site, shard) {
 		if !writeOff {
 			return newHeldCopiesError(fmt.Sprintf("shard %d of cluster %s holds", shard, site), recorded.Epoch)
 		}
@@ -89,15 +89,32 @@ func (c *Configuration) CheckUnrecordedHolds(site topology.Site, now time.Time) 
 	if c.ClusterVersion != release.VersionSettledKeys {
 		return nil
 	}
-	for index := range slices.Backward(c.Epochs) {
-		if index == 0 {
-			break
-		}
-		if period, found := findHoldPeriod(c.Epochs, index); found && !c.HasHoldExpired(period.Epoch, now) {
-			return newHeldCopiesError(fmt.Sprintf("cluster %s may hold", site), period.Epoch)
-		}
+	if period, found := c.findUnexpiredHold(c.Epoch, now); found {
+		return newHeldCopiesError(fmt.Sprintf("cluster %s may hold", site), period.Epoch)
 	}
 	return nil
+}
+
+// findUnexpiredHold returns the latest period before epoch whose copies have not expired at now.
+func (c *Configuration) findUnexpiredHold(epoch object.Epoch, now time.Time) (HoldPeriod, bool) {
+	for index := len(c.Epochs) - 1; index > 0; index-- {
+		if period, found := findHoldPeriod(c.Epochs, index); found && period.Epoch < epoch && !c.HasHoldExpired(period.Epoch, now) {
+			return period, true
+		}
+	}
+	return HoldPeriod{}, false
+}
+
+// areHeldCopiesOnPeer reports whether the peer of site holds everything that shard of site does. That is so for the old primary of a single,
+// ordinary failover, unless the peer has evicted a copy. Each of its copies comes from a removal that the peer made in the period, and
+// the peer held the same content then. If that content had not shipped, site has a retained copy of it, which Cluster.CopyCounts covers.
+func (c *Configuration) areHeldCopiesOnPeer(site topology.Site, shard topology.ShardID) bool {
+	epoch, peer := c.Clusters[site].HoldPositions[shard].Epoch, c.Clusters[site.GetPeer()].HoldPositions[shard]
+	if len(c.Epochs) < 2 || c.Epoch != epoch+1 || topology.GetOwner(epoch) != site || c.Epochs[len(c.Epochs)-2].Reason == ReasonSkipped {
+		return false
+	}
+	_, hasEarlierHold := c.findUnexpiredHold(epoch, c.Epochs[len(c.Epochs)-1].ActivatedAt)
+	return !hasEarlierHold && peer.Epoch == epoch && !peer.HasEvicted
 }
 
 // mergeHeldCopies adds what other, the same cluster in a replaced control group, knows.

@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/release"
+	"github.com/epochstore/epochstore/internal/topology"
 )
 
 func TestHeldCopiesNeedAWriteOffUntilTheyExpire(t *testing.T) {
@@ -36,4 +38,25 @@ func TestHeldCopiesNeedAWriteOffUntilTheyExpire(t *testing.T) {
 			t.Errorf("%s: revertHeldCopies returned %v, expected %v", description, err, test.expected)
 		}
 	}
+}
+
+func TestOldPrimaryNeedsNoWriteOffWhileItsPeerHasEveryHeldCopy(t *testing.T) {
+	s := newTestState(t)
+	s.failOver(b)
+	s.expectResult(RecordShipped{Cluster: a, Through: 1}, nil)
+	s.ClusterVersion = release.VersionRecoveryRules
+	expectRevert := func(description string, site topology.Site, epoch object.Epoch, hasPeerEvicted bool, expected error) {
+		s.Clusters[site].setHoldPosition(0, HoldPosition{Epoch: epoch, Sequence: 5})
+		s.Clusters[site.GetPeer()].setHoldPosition(0, HoldPosition{Epoch: epoch, Sequence: 5, HasEvicted: hasPeerEvicted})
+		if err := s.revertHeldCopies(site, 0, HoldPosition{}, false, s.Epochs[0].DrainedAt); !errors.Is(err, expected) {
+			t.Errorf("%s: revertHeldCopies returned %v, expected %v", description, err, expected)
+		}
+	}
+	expectRevert("old primary", a, 1, false, nil)
+	expectRevert("eviction on the peer", a, 1, true, ErrRetainedCopies)
+	expectRevert("new primary", b, 1, false, ErrRetainedCopies)
+	s.failOver(a)
+	s.expectResult(RecordShipped{Cluster: b, Through: 2}, nil)
+	expectRevert("first old primary after a second failover", a, 1, false, ErrRetainedCopies)
+	expectRevert("second old primary", b, 2, false, ErrRetainedCopies)
 }

@@ -300,7 +300,7 @@ func TestDeleteIsHeldUntilADayAfterTheDrain(t *testing.T) {
 }
 
 // The replica holds one object that is purged while it is away, and misses the deletes of two others, of which one is purged too.
-func TestRestoreFromOldReplicaNeedsAWriteOffForHeldCopiesAndKeepsNoPurgedOne(t *testing.T) {
+func TestRestoreFromOldReplicaNeedsNoWriteOffForHeldCopiesAndKeepsNoPurgedOne(t *testing.T) {
 	runErasureTest(t, func(f *erasureFixture) {
 		const a, b = topology.ClusterA, topology.ClusterB
 		early, late := f.putObject("ann/"+rand.Text(), 1<<10), f.putObject("ann/"+rand.Text(), 1<<10)
@@ -326,10 +326,7 @@ func TestRestoreFromOldReplicaNeedsAWriteOffForHeldCopiesAndKeepsNoPurgedOne(t *
 		for _, m := range nodes {
 			m.start()
 		}
-		if _, err := f.operator.RestoreShards(newRecoveryContext(f.t), a, nil, false); !errors.Is(err, control.ErrRetainedCopies) {
-			f.t.Fatalf("the restore from a seed that lacks held copies returned %v, expected ErrRetainedCopies", err)
-		}
-		require.Value(f.operator.RestoreShards(newRecoveryContext(f.t), a, nil, true))
+		require.Value(f.operator.RestoreShards(newRecoveryContext(f.t), a, nil, false))
 		require.Value(f.operator.WaitUntilRestored(newRecoveryContext(f.t), a))
 		require.NoError(f.t, f.waitUntilReplicated())
 

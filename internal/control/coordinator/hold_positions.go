@@ -11,7 +11,7 @@ import (
 // holdRecordInterval limits the records of positions that rise with every delete, because every node stores each.
 const holdRecordInterval = 5 * time.Second
 
-// planHoldPositions returns nil unless the held copies of a shard have changed. A shard's first copy of an epoch is recorded at once.
+// planHoldPositions returns nil unless the held copies of a shard have changed. A shard's first copy of an epoch, and its first eviction, are recorded at once.
 // It covers the primary too, which may be lost just after a switchover.
 func (v *view) planHoldPositions() control.Command {
 	c := v.configuration
@@ -25,7 +25,7 @@ func (v *view) planHoldPositions() control.Command {
 			report, found := reports[shard]
 			if recorded := cluster.HoldPositions[shard]; found && report.RestoredIncarnation == cluster.Restores[shard].Incarnation && report.HoldPosition != recorded {
 				command.Shards = append(command.Shards, control.ShardHoldPosition{Shard: shard, Incarnation: cluster.GetShardIncarnation(shard), Position: report.HoldPosition})
-				isDue = isDue || report.HoldPosition.Epoch > recorded.Epoch
+				isDue = isDue || report.HoldPosition.Epoch != recorded.Epoch || report.HoldPosition.HasEvicted != recorded.HasEvicted
 			}
 		}
 		if isDue && len(command.Shards) > 0 {

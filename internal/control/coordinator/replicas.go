@@ -63,7 +63,7 @@ func (r localReplicas) ListLedShards(now time.Time) []controlrpc.ShardReport {
 			LatestDateBeforeEpoch: status.LatestDateBeforeEpoch / 1000,
 			EarlierDates:          status.GetEarlierSeconds(),
 		}
-		report.HoldPosition.Epoch, report.HoldPosition.Sequence = replica.FindLatestHold()
+		report.HoldPosition.Epoch, report.HoldPosition.Sequence, report.HoldPosition.HasEvicted = replica.FindLatestHold()
 		if !status.IsCopying {
 			report.CopiedIncarnation = status.PeerIncarnation
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/base/codec"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -19,8 +20,8 @@ func newUnindexedLink(t testingT) *testLink {
 	return &testLink{t: t, a: a, b: b}
 }
 
-// drawKeyWrite returns a random write of testKey, which is an edit more often than in runKeyWrite.
-func (e *testEndpoint) drawKeyWrite(t *rapid.T, versioning Versioning) *Write {
+// drawKeyWrite returns a random write of testKey. It is one of kinds if the key admits that, and otherwise an edit or an upload.
+func (e *testEndpoint) drawKeyWrite(t *rapid.T, versioning Versioning, kinds []string) *Write {
 	w := &Write{Operation: OperationEdit, MayMissVersioning: versioning == VersioningOff, Versioning: versioning, Record: new(object.Record), EditFlags: EditAllowsAbsentKey}
 	w.Record.Tags.Values = []object.Pair{{Value: e.getStatus().Version.String()}}
 	for _, permission := range []object.Permission{object.PermissionRead, object.PermissionWriteACL} {
@@ -29,7 +30,6 @@ func (e *testEndpoint) drawKeyWrite(t *rapid.T, versioning Versioning) *Write {
 		}
 	}
 	w.Registers = rapid.SampledFrom([]object.Registers{object.ACLRegister, object.TagsRegister}).Draw(t, "registers")
-	kinds := []string{"edit", "upload", "remove", "edit", "edit by ID", "bound", "derived", "grantee", "grantee by ID", "copy", "delete", "upload"}
 	kind, versions := rapid.SampledFrom(kinds).Draw(t, "kind"), e.listKeyVersions()
 	if kind == "upload" || len(versions) == 0 {
 		w.Operation, w.EditFlags = OperationPut, 0
@@ -37,7 +37,9 @@ func (e *testEndpoint) drawKeyWrite(t *rapid.T, versioning Versioning) *Write {
 	}
 	found := versions[0]
 	if kind == "remove" || kind == "edit by ID" || kind == "grantee by ID" {
-		found = rapid.SampledFrom(versions).Draw(t, "version")
+		if found = rapid.SampledFrom(versions).Draw(t, "version"); kind == "remove" && rapid.Bool().Draw(t, "is null") {
+			found = testKeyVersion{} // The null version need not exist.
+		}
 		if w.Key, w.Versioning, w.MayMissVersioning, w.EditFlags = testKey.MakeVersionKey(found.GetID()), VersioningExact, false, 0; w.Key.IsObject() {
 			w.EditFlags = EditBound
 		}
@@ -59,6 +61,22 @@ func (e *testEndpoint) drawKeyWrite(t *rapid.T, versioning Versioning) *Write {
 	return w
 }
 
+// drawPartOfUnit returns a random subset of the backlog as one unit, in which some versions lack their bodies.
+func (e *testEndpoint) drawPartOfUnit(t *rapid.T) *Merge {
+	merge := &Merge{Epoch: e.GetEpoch(), HasUnits: true, IsPull: rapid.Bool().Draw(t, "is pull")}
+	for _, offer := range e.readKeyUnit().merge.Offers {
+		selection := rapid.SampledFrom([]string{"offer", "omit", "offer without body"}).Draw(t, "selection")
+		if selection == "offer without body" && offer.Record.HasContent() {
+			offer.Record.Content.Size = 1
+		}
+		if selection != "omit" {
+			merge.Offers = append(merge.Offers, offer)
+		}
+	}
+	merge.Units = []Unit{{End: len(merge.Offers)}}
+	return merge
+}
+
 // requireEqualVersions fails unless r and reference show the same versions, with the same value and version in each register.
 func (r *testReplica) requireEqualVersions(reference *testReplica) {
 	describeVersions := func(replica *testReplica) (versions []string) {
@@ -77,8 +95,9 @@ func (r *testReplica) requireEqualVersions(reference *testReplica) {
 
 // The reference keeps every key edit, and reads the whole history in each settlement.
 func TestCoalescingAndSlicesChangeNoVersion(t *testing.T) {
-	actions := []string{"write", "write", "failover", "write", "ship", "repeat", "collect", "send", "deliver", "slice", "index"}
+	actions := []string{"failover", "repeat", "write", "write", "write", "ship", "repeat", "collect", "send", "deliver", "deliver part", "slice", "index"}
 	states := []Versioning{VersioningEnabled, VersioningEnabled, VersioningEnabled, VersioningEnabled, VersioningSuspended, VersioningOff}
+	allKinds := []string{"edit", "upload", "remove", "edit", "edit by ID", "bound", "derived", "grantee", "grantee by ID", "copy", "delete", "upload"}
 	rapid.Check(t, func(t *rapid.T) {
 		actual, reference, epoch := newUnindexedLink(t), newUnindexedLink(t), object.Epoch(1)
 		links := []*testLink{actual, reference}
@@ -88,21 +107,36 @@ func TestCoalescingAndSlicesChangeNoVersion(t *testing.T) {
 				endpoint.run(conversion)
 			}
 		}
+		// Only without coalescing do both links have the same offers, and so the same parts of a unit.
+		writeVersion := rapid.SampledFrom([]release.ClusterVersion{release.VersionRecoveryRules, release.VersionSettledKeys}).Draw(t, "cluster version")
 		var knownStates [2]Versioning
 		var offers [][2]*testOffer
-		for range rapid.IntRange(10, 60).Draw(t, "step count") {
+		for _, link := range links { // Most histories then fail over with unshipped versions.
+			for index := range 4 {
+				if link.a.uploadPublicVersion(); index == 1 {
+					link.shipAll()
+				}
+			}
+		}
+		for range rapid.IntRange(5, 40).Draw(t, "step count") {
 			primary, side := int(1-epoch%2), rapid.IntRange(0, 1).Draw(t, "cluster")
 			switch action := rapid.SampledFrom(actions).Draw(t, "action"); action {
 			case "write", "repeat":
 				if state := rapid.SampledFrom(states).Draw(t, "versioning"); state != VersioningOff {
 					knownStates[primary] = state
 				}
-				for range map[string]int{"write": 1, "repeat": 4}[action] {
+				kinds, writeCount := allKinds, 1
+				if action == "repeat" { // Only edits of one kind make each other redundant.
+					repeated := rapid.SampledFrom([]string{"edit", "derived", "bound", "grantee"}).Draw(t, "repeated kind")
+					kinds, writeCount = []string{repeated, repeated, rapid.SampledFrom(allKinds).Draw(t, "other kind")}, 12
+				}
+				for range writeCount {
 					actual.listEndpoints()[primary].finishKeySlices()
-					encoded := codec.Encode(reference.listEndpoints()[primary].drawKeyWrite(t, knownStates[primary]))
+					encoded := codec.Encode(reference.listEndpoints()[primary].drawKeyWrite(t, knownStates[primary], kinds))
 					for _, link := range links {
 						w := new(Write)
 						require.Value(w.UnmarshalMsg(encoded))
+						w.ClusterVersion = writeVersion
 						result := link.listEndpoints()[primary].write(w)
 						t.Logf("operation %d of %q with versioning %d, registers %d, flags %d and grants %v: %v", w.Operation, w.Key.Name, w.Versioning, w.Registers, w.EditFlags, w.Record.ACL.Grants, result.Version)
 					}
@@ -125,6 +159,14 @@ func TestCoalescingAndSlicesChangeNoVersion(t *testing.T) {
 				if len(offers) > 0 {
 					for _, offer := range rapid.SampledFrom(offers).Draw(t, "offer") {
 						offer.deliver()
+					}
+				}
+			case "deliver part":
+				if writeVersion < release.VersionRecoveryRules {
+					merge := reference.listEndpoints()[side].drawPartOfUnit(t)
+					for _, link := range links {
+						link.listEndpoints()[side].listBacklog()
+						link.listEndpoints()[1-side].run(merge)
 					}
 				}
 			case "collect":

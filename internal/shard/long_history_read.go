@@ -25,7 +25,7 @@ type historyLoader struct {
 }
 
 // loadIndexedHistory is loadAffectedHistory for an object with a long history. The result also has the rows at selected.
-// It reads a fixed number of rows for each of edits, changed and selected, and the siblings of each self-copy.
+// It reads a fixed number of rows for each of edits, changed, selected and pending, and the siblings of each self-copy.
 func (v view) loadIndexedHistory(key object.Key, edits keyEdits, changed, selected []object.VersionID, removals map[object.Key]object.Version, pending []Offer) (keyHistory, error) {
 	l := historyLoader{
 		source: v, key: key, index: openLifetimeIndex(v.rows, key), removals: removals,
@@ -40,6 +40,11 @@ func (v view) loadIndexedHistory(key object.Key, edits keyEdits, changed, select
 	}
 	for _, position := range slices.Concat(changed, selected) {
 		l.loadVersion(position)
+	}
+	for index := range pending { // A pending version counts only while it has no row.
+		if record := &pending[index].Record; record.IsVisible() {
+			l.loadVersion(record.GetPosition())
+		}
 	}
 	for _, edit := range edits {
 		l.loadTargets(edit.Version)

@@ -225,3 +225,55 @@ func TestKeyWithTooManyEditsRefusesOnlyWritesThatEndARun(t *testing.T) {
 		t.Errorf("after the drain, the removal has status %d, expected StatusApplied", status)
 	}
 }
+
+func TestPendingOffersOfAKeyAreBounded(t *testing.T) {
+	link := newTestLink(t)
+	link.b.run(&AdvanceEpoch{Epoch: 2})
+	var keys []object.Key
+	offerWithoutBodies := func(keys []object.Key) {
+		merge := &Merge{HasUnits: true, Units: []Unit{{End: len(keys)}}}
+		for _, key := range keys {
+			merge.Offers = append(merge.Offers, Offer{Key: key, Record: *require.Value(link.a.GetRecord(key))})
+		}
+		link.b.run(merge)
+	}
+	for range 4 * maxPendingVersionCount {
+		upload := link.a.write(&Write{Operation: OperationPut, Versioning: VersioningEnabled, Record: makeInlineRecord("body")}, []byte("body"))
+		removed := link.a.uploadPublicVersion()
+		link.a.deleteVersionByID(removed)
+		keys = append(keys, testKey.MakeVersionKey(upload.Target.GetID()))
+		offerWithoutBodies([]object.Key{keys[len(keys)-1], removed})
+	}
+	requireCurrent := func() {
+		if offerCount := len(require.Value(link.b.getView().loadPending(testKey)).Offers); offerCount > maxPendingVersionCount {
+			t.Fatalf("the key has %d pending offers, expected at most %d", offerCount, maxPendingVersionCount)
+		}
+		current := require.Value(link.b.FindPending(testKey.MakeVersionKey(object.CurrentVersionID)))
+		if expected := keys[len(keys)-1].GetVersionID(); current == nil || current.GetVersionID() != expected {
+			t.Fatalf("the pending current version is %+v, expected %v", current, expected)
+		}
+	}
+	for requireCurrent(); len(keys) > 1; requireCurrent() {
+		link.a.deleteVersionByID(keys[len(keys)-1])
+		offerWithoutBodies(keys[len(keys)-2:])
+		keys = keys[:len(keys)-1]
+	}
+}
+
+func TestRemovedPendingVersionIsNoTargetInALongHistory(t *testing.T) {
+	link := newTestLink(t)
+	for range shortHistoryLength + 1 {
+		link.a.uploadPublicVersion()
+	}
+	link.a.drainKey(func() {})
+	upload := link.a.write(&Write{Operation: OperationPut, Versioning: VersioningEnabled, Record: makeInlineRecord("body")}, []byte("body"))
+	pending := testKey.MakeVersionKey(upload.Target.GetID())
+	link.b.run(&Merge{Epoch: 2, HasUnits: true, IsPull: true, Offers: []Offer{{Key: pending, Record: *require.Value(link.a.GetRecord(pending))}}, Units: []Unit{{End: 1}}})
+	link.a.deleteVersionByID(pending)
+	link.a.drainKey(func() {})
+	record := &object.Record{Tags: object.Tags{Values: []object.Pair{{Value: "edited"}}}}
+	link.b.write(&Write{Operation: OperationEdit, Versioning: VersioningEnabled, Record: record, Registers: object.TagsRegister, EditFlags: EditDerivesTarget})
+	if current := link.b.listKeyVersions()[0]; current.tag != "edited" {
+		t.Errorf("the current version is %v, expected the tag of the edit", current)
+	}
+}

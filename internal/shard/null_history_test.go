@@ -126,9 +126,21 @@ func TestDeletesOfANullVersionShareTheirBacklogEntries(t *testing.T) {
 	for range deleteCount {
 		k.sendWrite(Write{Operation: OperationDelete, Versioning: VersioningExact, Key: testKey})()
 	}
+	if entryCount := len(k.getPrimary().listBacklog()); entryCount > 3 {
+		t.Errorf("%d deletes of one null version have %d backlog entries, expected those of the key, the removed version and the first delete", deleteCount, entryCount)
+	}
+}
+
+func TestRemovedNullVersionsShareTheirBacklogEntries(t *testing.T) {
+	const uploadCount = 20
+	replica := newTestLink(t).a
+	for range uploadCount {
+		replica.write(&Write{Operation: OperationPut, Versioning: VersioningSuspended, Record: new(object.Record)})
+		replica.deleteVersionByID(testKey)
+	}
 	var violation error
-	if entryCount := len(k.getPrimary().listBacklog()); entryCount > 2 {
-		violation = fmt.Errorf("%d deletes of one null version have %d backlog entries, expected at most 2", deleteCount, entryCount)
+	if entryCount := len(replica.listBacklog()); entryCount > 3 {
+		violation = fmt.Errorf("%d removed null versions of one key have %d backlog entries, expected at most 3", uploadCount, entryCount)
 	}
 	knownbug.ExpectFailure(t, "fix25-03", violation)
 }

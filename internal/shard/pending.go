@@ -70,10 +70,11 @@ func (m *Merge) planPending(source view, unit Unit, effects []OfferEffect) (*pen
 			pending.Offers = append(pending.Offers, offer)
 		}
 	}
+	var pulled object.Key
 	if m.IsPull {
-		pending.PulledVersion = pending.getLatestContent()
+		pending.PulledVersion, pulled = pending.getLatestContent(), m.Offers[unit.Start].Key
 	}
-	return pending, nil
+	return source.limitPending(pending, pulled)
 }
 
 func (m *Merge) storePending(tx *transaction, unit Unit, effects []OfferEffect) error {

@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 
@@ -41,4 +42,14 @@ func (v view) listFirstNullTombstones(key object.Key, highest object.VersionID, 
 		positions = append(positions, decodeRecordKey(rows.Key()).GetVersionID())
 	}
 	return positions, nil
+}
+
+// hasEndedEarlierNulls reports whether w, the removal of a null version that has found replaced, needs no tombstone of its own.
+// That holds if it removes nothing, and a tombstone of its epoch has already ended every null version that can drain in.
+func (w *Write) hasEndedEarlierNulls(tx *transaction, replaced *object.Content) (bool, error) {
+	if w.ClusterVersion < release.VersionRecoveryRules || !tx.state.hasLifetimeIndexes() || !replaced.Deleted || replaced.Flags != 0 || replaced.Version.Epoch != w.Epoch {
+		return false, nil
+	}
+	highest, err := tx.getView().listFirstNullTombstones(w.Key, highestPosition, 1)
+	return len(highest) > 0 && highest[0].Version.Epoch == w.Epoch, err
 }

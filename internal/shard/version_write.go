@@ -127,6 +127,9 @@ func (w *Write) finishNullVersion(tx *transaction, replaced, content *object.Con
 	case content.Flags&object.ContentIsImplicitMarker != 0:
 		return tx.settleKey(w.Key)
 	case w.hasKeyUnits() && w.Versioning == VersioningExact && w.mayBeStale(tx, &object.Record{}):
+		if isEnded, err := w.hasEndedEarlierNulls(tx, replaced); isEnded || err != nil {
+			return err
+		}
 		return tx.recordNullRemoval(w.Key, content, content.Version, w) // It also ends a null version that has yet to drain.
 	}
 	return nil

@@ -135,6 +135,9 @@ func (u *blobUpload) commitBatch(ctx context.Context, batch *chunkBatch) error {
 	if batch.pack == nil {
 		return u.stageThroughLog(ctx, batch)
 	}
+	if err := u.gateway.waitForPackSpace(ctx); err != nil {
+		return convertError(err)
+	}
 	commit, err := u.gateway.writePack(ctx, batch.pack)
 	switch {
 	case errors.Is(err, packstore.ErrUnavailable): // Too many pack disks are down, but the shard may have a quorum.
@@ -144,13 +147,11 @@ func (u *blobUpload) commitBatch(ctx context.Context, batch *chunkBatch) error {
 	}
 	g := u.gateway
 	var result shard.PackResult
-	err = retryWhileOverloaded(ctx, func() (err error) {
+	err = retryStaging(ctx, func() (err error) {
 		result, err = g.router.ProposePackCommand(ctx, u.address, &shard.StagePackedChunks{Pack: commit, Chunks: batch.chunks})
 		return err
 	})
-	if errors.Is(err, shardrpc.ErrDiskFull) { // The command had no effect, and a full cluster cannot wait for the collection of orphans.
-		g.packs.Delete(&commit.Layout)
-	}
+	g.deleteRefusedPack(&commit.Layout, err)
 	if result.IsRefused { // The reservation expired while a slow client filled the pack.
 		g.packTargets[u.address.Shard].DiscardReservations()
 		return u.stageThroughLog(ctx, batch)

@@ -55,6 +55,15 @@ func (g *Gateway) commitWrite(ctx context.Context, bucket Bucket, write *pending
 	if err := g.awaitImportForWrite(ctx, bucket, write); err != nil {
 		return WriteResult{}, err
 	}
+	// The wait holds no slot of the request queue, which deletes need.
+	err = retryWhileSpaceIsPending(ctx, spaceTimeout, func() (err error) {
+		result, err = g.admitAndSendWrite(ctx, bucket, write, body)
+		return err
+	})
+	return result, err
+}
+
+func (g *Gateway) admitAndSendWrite(ctx context.Context, bucket Bucket, write *pendingWrite, body *storedBody) (result WriteResult, err error) {
 	if body != nil && body.size > object.MaxSmallBodySize {
 		defer g.control.AdmitUpload(ctx)()
 	}

@@ -55,6 +55,7 @@ var causes = [...]struct{ cause, result error }{
 	{shardrpc.ErrOutcomeUnknown, ErrOutcomeUnknown},
 	{control.ErrOutcomeUnknown, ErrOutcomeUnknown},
 	{shardrpc.ErrOverloaded, ErrOverloaded},
+	{shardrpc.ErrSpacePending, ErrOverloaded},
 	{shardrpc.ErrDiskFull, ErrDiskFull},
 	{packstore.ErrUnavailable, ErrUnavailable},
 	{pack.ErrBodyCorrupt, ErrUnavailable},

@@ -54,6 +54,8 @@ type Options struct {
 	Stages  *stage.Histograms // May be nil.
 	// Transport, unless nil, connects the gateways of a cluster for admission control.
 	Transport *transport.Transport
+	// ShouldDelayPack, unless nil, reports whether a pack must wait for space that is being freed. lacksSpace says that the disks have refused it.
+	ShouldDelayPack func(lacksSpace bool) bool
 }
 
 // Statistics holds the counters of a Gateway.
@@ -81,6 +83,8 @@ type Gateway struct {
 	changeWaits *semaphore.Weighted
 	importKey   KeyImporter
 
+	shouldDelayPack func(lacksSpace bool) bool
+
 	deletionFences  singleflight.Group
 	fencedRevisions [topology.Witness + 1]atomic.Uint64 // By cluster: a catalog revision that all its shards have logged.
 
@@ -103,6 +107,9 @@ func New(options Options) *Gateway {
 		changeWaits: semaphore.NewWeighted(maxWaitedShards),
 		purges:      semaphore.NewWeighted(maxConcurrentPurges),
 		stages:      options.Stages,
+	}
+	if g.shouldDelayPack = options.ShouldDelayPack; g.shouldDelayPack == nil {
+		g.shouldDelayPack = func(bool) bool { return false }
 	}
 	g.packTargets = g.newPackTargets()
 	g.sequencers = make([]sequencer, g.shardCount)

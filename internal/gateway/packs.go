@@ -35,7 +35,7 @@ func (g *Gateway) newPackTargets() []packTarget {
 		targets[index].address = address
 		targets[index].Writer = packwriter.New(packwriter.Options{
 			Shard: address.Shard,
-			Store: g.packs,
+			Store: retryingStore{g},
 			Reserve: func(ctx context.Context, count uint8) (shard.PackResult, error) {
 				incarnation := g.control.GetConfiguration().Clusters[g.site].GetShardIncarnation(address.Shard)
 				return g.router.ReservePacks(ctx, address, &shard.ReservePacks{Incarnation: incarnation, Count: count})
@@ -60,7 +60,7 @@ func (t *packTarget) isLogCongested(now time.Time) bool {
 // On the shard's leader, a pack would only add to the traffic that delays the log.
 func (g *Gateway) shouldBypassLog(target *packTarget) bool {
 	now, congestedCount := time.Now(), 0
-	if !target.isLogCongested(now) || g.router.GetLeader(target.address) == g.node || g.admission.packWrites.IsFull() || g.control.GetConfiguration().GetPrimary() != g.site {
+	if !target.isLogCongested(now) || g.router.GetLeader(target.address) == g.node || g.admission.packWrites.IsFull() || g.shouldDelayPack(false) || g.control.GetConfiguration().GetPrimary() != g.site {
 		return false
 	}
 	for index := range g.packTargets {

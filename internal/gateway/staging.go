@@ -39,7 +39,7 @@ func (g *Gateway) stageBlob(ctx context.Context, key object.Key, body *storedBod
 // stageChunk sends a chunk through the shard's log.
 func (g *Gateway) stageChunk(ctx context.Context, address shardrpc.Address, blob object.BlobID, index uint32, chunk []byte) error {
 	command := &shard.StageChunk{Blob: blob, Anchor: blob, Index: index, CRC: object.ComputeCRC(chunk)}
-	return convertStagingError(retryWhileOverloaded(ctx, func() error { return g.router.StageChunk(ctx, address, command, chunk) }))
+	return convertStagingError(retryStaging(ctx, func() error { return g.router.StageChunk(ctx, address, command, chunk) }))
 }
 
 // convertStagingError is convertError for a step that the client cannot observe, whatever its outcome.
@@ -63,6 +63,11 @@ func retryWhileOverloaded(ctx context.Context, transfer func() error) error {
 			return err
 		}
 	}
+}
+
+// retryStaging is retryWhileOverloaded for a chunk, which also waits for space that is being freed.
+func retryStaging(ctx context.Context, transfer func() error) error {
+	return retryWhileSpaceIsPending(ctx, overloadTimeout, func() error { return retryWhileOverloaded(ctx, transfer) })
 }
 
 // restageBlob copies a staged blob to the other cluster, which became the

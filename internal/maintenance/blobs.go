@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	blobInterval = 10 * time.Second
+	blobInterval, blobIntervalWhenFull = 10 * time.Second, 2 * time.Second
 	// releasedBlobTimeout is how long a read of replaced content may pause.
 	releasedBlobTimeout = time.Minute
 	// On a full disk, uploads wait for the space of deleted objects.
@@ -26,6 +26,7 @@ const (
 type blobCollector struct {
 	*worker
 	activities map[object.BlobID]blobActivity // By anchor.
+	scannedAt  time.Time
 }
 
 type blobActivity struct {
@@ -35,10 +36,17 @@ type blobActivity struct {
 
 func (c *blobCollector) dropIdleBlobs(ctx context.Context) error {
 	ctx = scheduler.WithClass(ctx, scheduler.ClassIngest)
-	if c.isFull() {
-		return c.dropBlobs(ctx, releasedBlobTimeoutWhenFull, stagedBlobTimeoutWhenFull)
+	releasedTimeout, stagedTimeout := releasedBlobTimeout, stagedBlobTimeout
+	switch {
+	case c.isFull():
+		releasedTimeout, stagedTimeout = releasedBlobTimeoutWhenFull, stagedBlobTimeoutWhenFull
+	case c.options.IsFreeingUrgent():
+		releasedTimeout = releasedBlobTimeoutWhenFull
+	case time.Since(c.scannedAt) < blobInterval:
+		return nil
 	}
-	return c.dropBlobs(ctx, releasedBlobTimeout, stagedBlobTimeout)
+	c.scannedAt = time.Now()
+	return c.dropBlobs(ctx, releasedTimeout, stagedTimeout)
 }
 
 // dropBlobs applies releasedTimeout to replaced content, and stagedTimeout to any blob.

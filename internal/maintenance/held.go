@@ -12,9 +12,11 @@ import (
 const (
 	// firstEvictionShare is the share of a shard's held copies that the first step of a shortage evicts. Each further step doubles it.
 	firstEvictionShare = 1.0 / 8
-	// A step frees space only once its blobs are dropped and its packs rewritten, so the next one waits for that.
-	evictionDelayWhenLow  = releasedBlobTimeout + 3*blobInterval
-	evictionDelayWhenFull = blobInterval
+	// evictionDelay is how long a shortage must last before each step. It covers the reports of garbage, and
+	// the checkpoints and the dropping of blobs that free amounts too small to be reported.
+	evictionDelay = 15 * time.Second
+	// evictionResetDelay is the time without a shortage after which the next one starts with firstEvictionShare again.
+	evictionResetDelay = time.Minute
 )
 
 // expireHeld deletes the held copies whose retention has ended.
@@ -65,29 +67,28 @@ func (w *worker) releaseHeld(ctx context.Context, template shard.ReleaseHeld) (c
 	}
 }
 
-// heldEvictor deletes held copies, oldest first, while the disks refuse uploads, or are nearly full and would gain
-// enough from it. It never deletes a superseded change.
+// heldEvictor deletes held copies, oldest first, while Options.NeedsEviction holds. It never deletes a superseded change.
 // An undo stores each body a second time, so it can cause the shortage. So that it does not evict its own sources,
 // it pauses the eviction, and the copies that it has made redundant are released instead.
 type heldEvictor struct {
 	*worker
-	share     float64   // Of the latest eviction; zero unless space has been low since.
-	steppedAt time.Time // Of the latest step, on the monotonic clock.
+	share float64 // Of the latest eviction; zero after evictionResetDelay.
+	// neededSince is the start of the current shortage or its latest step, and zero without one. neededAt is its latest observation.
+	neededSince, neededAt time.Time
 }
 
 func (e *heldEvictor) evictIfSpaceIsLow(ctx context.Context) error {
 	holds := e.Shard.ListHolds()
-	if len(holds) == 0 {
+	if len(holds) == 0 || !e.options.NeedsEviction(e.Group) {
+		if e.neededSince = (time.Time{}); time.Since(e.neededAt) >= evictionResetDelay {
+			e.share = 0
+		}
 		return nil
 	}
-	delay := evictionDelayWhenLow
-	if e.isFull() {
-		delay = evictionDelayWhenFull
-	} else if !e.options.CanRelieveLowSpace(sumHeldBytes(holds)) {
-		e.share = 0
-		return nil
+	if e.neededAt = time.Now(); e.neededSince.IsZero() {
+		e.neededSince = e.neededAt
 	}
-	if time.Since(e.steppedAt) < delay {
+	if time.Since(e.neededSince) < evictionDelay {
 		return nil
 	}
 	ctx = scheduler.WithClass(ctx, scheduler.ClassIngest)
@@ -96,16 +97,9 @@ func (e *heldEvictor) evictIfSpaceIsLow(ctx context.Context) error {
 		err = e.evictOldestCopies(ctx, holds)
 	}
 	if err == nil {
-		e.steppedAt = time.Now()
+		e.neededSince = time.Now()
 	}
 	return err
-}
-
-func sumHeldBytes(holds []shard.Hold) (byteCount uint64) {
-	for _, hold := range holds {
-		byteCount += uint64(hold.ByteCount)
-	}
-	return byteCount
 }
 
 func (e *heldEvictor) releaseRedundantCopies(ctx context.Context, holds []shard.Hold) error {
@@ -128,7 +122,7 @@ func (e *heldEvictor) evictOldestCopies(ctx context.Context, holds []shard.Hold)
 		if _, err := e.releaseHeld(ctx, template); err != nil {
 			return err
 		}
-		e.Logger.Warn("evicted held copies because the disks are nearly full", "epoch", template.Epoch, "share", share)
+		e.Logger.Warn("evicted held copies because the disks are full", "epoch", template.Epoch, "share", share)
 	}
 	e.share = share
 	return nil

@@ -26,11 +26,13 @@ type Options struct {
 	// GetStableVersion returns a version through which both clusters have shipped a shard.
 	GetStableVersion func(topology.ShardID) (object.Version, error)
 	ArePackDisksFull func() bool
-	// CanRelieveLowSpace reports whether some disks are nearly full, and freeing byteCount bytes of a shard would matter to them.
-	CanRelieveLowSpace func(byteCount uint64) bool
-	Scheduler          *scheduler.Scheduler
-	Now                func() time.Time // The wall clock.
-	Logger             *slog.Logger
+	// IsFreeingUrgent reports whether garbage is about to fill the disks.
+	IsFreeingUrgent func() bool
+	// NeedsEviction reports whether a shard's disks are full without garbage, and deleting held copies can change that.
+	NeedsEviction func(*multiraft.Group) bool
+	Scheduler     *scheduler.Scheduler
+	Now           func() time.Time // The wall clock.
+	Logger        *slog.Logger
 }
 
 // Service is the maintenance of the shards that one node leads.

@@ -3,7 +3,7 @@ package maintenance
 // listTasks returns the tasks of one term. Their memory starts empty in each term.
 func (w *worker) listTasks() []Task {
 	return []Task{
-		{"drop unreferenced blobs", blobInterval, (&blobCollector{worker: w}).dropIdleBlobs},
+		{"drop unreferenced blobs", blobIntervalWhenFull, (&blobCollector{worker: w}).dropIdleBlobs},
 		{"collect tombstones", tombstoneInterval, w.collectTombstones},
 		{"requeue the tombstones of closed imports", tombstoneInterval, w.requeueTombstones},
 		{"sweep deleted prefixes", sweepInterval, w.sweepPrefixes},

@@ -62,10 +62,11 @@ func startMaintainedShard(t *testing.T) *maintainedShard {
 	s.leaseEpoch.Store(1)
 	s.setCatalog(1, control.Bucket{ID: videoKey.Bucket, Name: "videos"})
 	service := Start(Options{
-		Control:            s,
-		ArePackDisksFull:   func() bool { return false },
-		CanRelieveLowSpace: func(uint64) bool { return false },
-		Host:               host, GetConfiguration: s.configuration.Load, Scheduler: scheduler.New(), Logger: logger,
+		Control:          s,
+		ArePackDisksFull: func() bool { return false },
+		IsFreeingUrgent:  func() bool { return false },
+		NeedsEviction:    func(*multiraft.Group) bool { return false },
+		Host:             host, GetConfiguration: s.configuration.Load, Scheduler: scheduler.New(), Logger: logger,
 		GetStableVersion: func(topology.ShardID) (object.Version, error) {
 			return object.Version{Epoch: object.Epoch(s.stableEpoch.Load())}, nil
 		},

@@ -19,6 +19,10 @@ const (
 	checkpointTicks   = int(30 * time.Second / tickInterval)
 	// A full disk needs the segments that a checkpoint releases.
 	checkpointTicksWhenFull = int(2 * time.Second / tickInterval)
+	// Throttled uploads wait for those segments.
+	checkpointTicksWhenThrottling = int(500 * time.Millisecond / tickInterval)
+	// A checkpoint takes space itself, so fewer bytes than this do not hasten one that releases no segment.
+	minCheckpointBytesWhenFull = 16 << 10
 )
 
 // checkpointer is the Raft loop's checkpoint state. A checkpoint flushes the row
@@ -58,12 +62,18 @@ func (l *loop) isCheckpointDue() bool {
 	if c.isRequested || records.writtenBytes >= l.host.options.CheckpointBytes || records.writtenEntries >= checkpointEntries {
 		return true
 	}
-	intervalTicks := checkpointTicks
-	if l.tick-c.lastTick >= checkpointTicksWhenFull && records.log.IsFull() {
-		intervalTicks = checkpointTicksWhenFull
+	elapsedTicks := l.tick - c.lastTick
+	if elapsedTicks < checkpointTicksWhenThrottling {
+		return false
 	}
 	// An idle node checkpoints until it retains nothing before its active segment.
-	return l.tick-c.lastTick >= intervalTicks && (records.writtenBytes > 0 || c.replayStarts[0] < records.log.GetActiveSegment())
+	retainsSegments := c.replayStarts[0] < records.log.GetActiveSegment()
+	if elapsedTicks >= checkpointTicks {
+		return retainsSegments || records.writtenBytes > 0
+	}
+	space := records.log.GetSpace()
+	isFull := space.GetShortage() != segmentlog.ShortageNone
+	return (retainsSegments || records.writtenBytes >= minCheckpointBytesWhenFull) && (space.IsThrottling() || (isFull && elapsedTicks >= checkpointTicksWhenFull))
 }
 
 func (l *loop) startCheckpointIfDue() {

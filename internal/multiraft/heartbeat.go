@@ -22,6 +22,7 @@ type heartbeatFields struct {
 	shortage     segmentlog.Shortage
 	// isFillingDisk is segmentlog.Log.IsFillingDisk.
 	isFillingDisk bool
+	isThrottling  bool        // See segmentlog.Space.IsThrottling.
 	linkPenalty   LinkPenalty // It needs release.VersionRecoveryRules.
 	// requestsLeadership is set by the preferred leader if the present one is slow. That
 	// node may not know it yet, because it stores a configuration before it acts on it.
@@ -40,11 +41,13 @@ func (r *replica) recordHeartbeat(term uint64, fields heartbeatFields) {
 }
 
 func (r *replica) sendHeartbeatResponse(to topology.NodeID, message *raftpb.Message) {
+	space := r.group.host.options.Log.GetSpace()
 	fields := heartbeatFields{
 		appliedIndex:       r.getAdvertisedIndex(),
 		baseIndex:          r.log.base.Index,
 		exportIndex:        r.group.host.exports.getOldestIndex(r.group.id),
-		shortage:           r.group.host.options.Log.GetSpace().GetShortage(),
+		shortage:           space.GetShortage(),
+		isThrottling:       space.IsThrottling(),
 		isFillingDisk:      r.group.host.options.Log.IsFillingDisk(),
 		linkPenalty:        r.getLinkPenalty(),
 		requestsLeadership: r.isPreferredLeader() && r.isSlow(to),

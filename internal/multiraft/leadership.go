@@ -160,7 +160,7 @@ func (r *replica) tickLeadership() {
 		}
 	}
 	leader.followerShortage = r.findFollowerShortage()
-	r.group.isFollowerFillingDisk.Store(r.hasFollowerFillingDisk())
+	r.publishFollowerSpace()
 	r.recordAbsences()
 	r.observePeers()
 	r.compareLinkPenalties()

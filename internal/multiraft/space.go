@@ -13,6 +13,7 @@ const (
 	maxElectionAppendBytes = 1 << 10
 	// fillingDiskBit holds heartbeatFields.isFillingDisk in the encoded shortage, of which release 1.1.0 reads the low 8 bits.
 	fillingDiskBit = 8
+	throttlingBit  = 9
 )
 
 // GetShortage returns the worst lack of space on this node and, on a leader, on the group's live voters.
@@ -21,18 +22,28 @@ func (g *Group) GetShortage() segmentlog.Shortage {
 	return max(g.host.options.Log.GetSpace().GetShortage(), g.status.Load().followerShortage)
 }
 
+// HasRoomToCompact is segmentlog.Space.HasRoomToCompact on this node.
+func (g *Group) HasRoomToCompact() bool { return g.host.options.Log.GetSpace().HasRoomToCompact() }
+
 // IsLogFillingDisk reports whether the log exceeds the free space of its disk on this node or on a live voter. Call it only on a leader.
 func (g *Group) IsLogFillingDisk() bool {
 	return g.host.options.Log.IsFillingDisk() || g.isFollowerFillingDisk.Load()
 }
 
-func (r *replica) hasFollowerFillingDisk() bool {
+// IsLogThrottling reports whether uploads must wait for the log of this node or of a live voter to shrink. Call it only on a leader.
+func (g *Group) IsLogThrottling() bool {
+	return g.host.options.Log.GetSpace().IsThrottling() || g.isFollowerThrottling.Load()
+}
+
+func (r *replica) publishFollowerSpace() {
+	var isFillingDisk, isThrottling bool
 	for node, peer := range r.leader.followers {
-		if peer.isFillingDisk && r.isActive(node) && r.applied.membership.isVoter(node) {
-			return true
+		if r.isActive(node) && r.applied.membership.isVoter(node) {
+			isFillingDisk, isThrottling = isFillingDisk || peer.isFillingDisk, isThrottling || peer.isThrottling
 		}
 	}
-	return false
+	r.group.isFollowerFillingDisk.Store(isFillingDisk)
+	r.group.isFollowerThrottling.Store(isThrottling)
 }
 
 // findFollowerShortage never refuses deletes, which a quorum can commit without the follower.

@@ -20,7 +20,7 @@ import (
 // startDataPath starts the services that store and replicate objects.
 func (n *Node) startDataPath() error {
 	router := shardrpc.NewRouter(n.transport, n.control.GetConfiguration)
-	server := shardrpc.NewServer(shardrpc.ServerOptions{Transport: n.transport, Host: n.host, Scheduler: n.scheduler, Now: n.options.Now, AdmitUpload: n.packing.AdmitUpload})
+	server := shardrpc.NewServer(shardrpc.ServerOptions{Transport: n.transport, Host: n.host, Scheduler: n.scheduler, Now: n.options.Now, ShouldDelayUpload: n.packing.ShouldDelayUpload})
 	n.stopLater(server.Close)
 	n.startFragmentMaintenance(router, server)
 	n.startHealing(router)
@@ -50,15 +50,16 @@ func (n *Node) startDataPath() error {
 	}).Close)
 
 	n.maintenance.Store(maintenance.Start(maintenance.Options{
-		ArePackDisksFull:   n.packs.IsFull,
-		CanRelieveLowSpace: n.canRelieveLowSpace,
-		Host:               n.host,
-		Control:            n.control,
-		GetConfiguration:   n.control.GetConfiguration,
-		GetStableVersion:   service.GetStableVersion,
-		Scheduler:          n.scheduler,
-		Now:                n.options.Now,
-		Logger:             n.options.Logger,
+		ArePackDisksFull: n.packs.IsFull,
+		IsFreeingUrgent:  n.packing.IsFreeingUrgent,
+		NeedsEviction:    n.packing.NeedsEviction,
+		Host:             n.host,
+		Control:          n.control,
+		GetConfiguration: n.control.GetConfiguration,
+		GetStableVersion: service.GetStableVersion,
+		Scheduler:        n.scheduler,
+		Now:              n.options.Now,
+		Logger:           n.options.Logger,
 	}))
 	n.stopLater(n.maintenance.Load().Close)
 
@@ -73,6 +74,8 @@ func (n *Node) startDataPath() error {
 		Server:    server,
 		Now:       n.options.Now,
 		Stages:    n.host.GetStages(),
+
+		ShouldDelayPack: n.packing.ShouldDelayPack,
 	})
 	n.stopLater(importer.Start(importer.Options{
 		Transport:     n.transport,

@@ -116,9 +116,10 @@ func (n *Node) isDiskListed(directory string) bool {
 }
 
 // getPackReserveBytes exceeds the reserve of the log, so that fragments never stop a log on the same file system.
+// Its floor is below the level at which edits stop, so that a rewrite has room.
 func (n *Node) getPackReserveBytes(totalBytes uint64) (reserveBytes, floorBytes uint64) {
 	logReserve := segmentlog.GetReserveBytes(n.options.Config.ReserveBytes, totalBytes)
-	return logReserve + min(totalBytes/20, 2<<30+totalBytes/50), logReserve / 2
+	return logReserve + min(totalBytes/20, 2<<30+totalBytes/50), min(logReserve/16*3, 128<<20)
 }
 
 func (n *Node) listOwnDisks(configuration *control.Configuration) []control.Disk {

@@ -13,16 +13,22 @@ import (
 )
 
 func (n *Node) startPacking() error {
+	findLogDisk, err := n.newLogDiskFinder()
+	if err != nil {
+		return err
+	}
 	n.packing = packing.Start(packing.Options{
-		Node:             n.options.ID,
-		Host:             n.host,
-		Log:              n.log,
-		Packs:            n.packs,
-		Scheduler:        n.scheduler,
-		GetConfiguration: n.control.GetConfiguration,
-		Now:              n.options.Now,
-		PackAge:          time.Duration(n.options.Config.PackAgeSeconds) * time.Second,
-		Logger:           n.options.Logger,
+		GetCompactedBytes: n.store.GetCompactedBytes,
+		FindLogDisk:       findLogDisk,
+		Node:              n.options.ID,
+		Host:              n.host,
+		Log:               n.log,
+		Packs:             n.packs,
+		Scheduler:         n.scheduler,
+		GetConfiguration:  n.control.GetConfiguration,
+		Now:               n.options.Now,
+		PackAge:           time.Duration(n.options.Config.PackAgeSeconds) * time.Second,
+		Logger:            n.options.Logger,
 	})
 	n.stopLater(n.packing.Close)
 	action := transport.Action[topology.ShardID]{Name: "compact_shards", Role: pki.RoleManage, IsRepetitive: true}

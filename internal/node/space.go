@@ -1,9 +1,12 @@
 package node
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
+	"github.com/epochstore/epochstore/internal/pack/disk"
+	"github.com/epochstore/epochstore/internal/topology"
 )
 
 // controlYieldDuration is how long after a failed write of the control configuration the node does not lead the control group.
@@ -31,11 +34,18 @@ func (n *Node) getDiskUsage() controlrpc.DiskUsage {
 // isSpaceLow reports whether the cluster's pack disks or this node's log disk will soon refuse uploads, or do already.
 func (n *Node) isSpaceLow() bool { return n.packs.IsNearlyFull() || n.log.GetSpace().IsLow() }
 
-// canRelieveLowSpace reports whether freeing shardBytes of one shard would at least double the room for uploads on disks that
-// are nearly full. Keys are hashed, so each shard counts against an equal part of the room on the pack disks.
-func (n *Node) canRelieveLowSpace(shardBytes uint64) bool {
-	log := n.log.GetSpace()
-	relievesLog := log.IsLow() && shardBytes >= log.GetFreeBytes()
-	relievesPacks := n.packs.IsNearlyFull() && shardBytes >= n.packs.GetAvailableBytes()/uint64(n.options.Config.ShardCount)
-	return relievesLog || relievesPacks
+// newLogDiskFinder returns a function that finds the pack disk in service on the file system of the log, or returns zero. It needs no I/O.
+func (n *Node) newLogDiskFinder() (func() topology.DiskID, error) {
+	info, err := n.options.FS.Stat(n.options.FS.PathJoin(n.directory, LogDirectory))
+	if err != nil {
+		return nil, fmt.Errorf("find the device of the log: %w", err)
+	}
+	return func() topology.DiskID {
+		for _, status := range n.disks.ListStatuses() {
+			if status.DeviceID == info.DeviceID() && (status.State.IsWritable() || status.State == disk.StateFull) {
+				return status.ID
+			}
+		}
+		return 0
+	}, nil
 }

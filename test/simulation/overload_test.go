@@ -13,7 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/epochstore/epochstore/internal/node"
-	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/tools/s3client"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -199,7 +198,7 @@ func (m *machine) measureLogBytes() (logBytes int64) {
 	return logBytes
 }
 
-// Every log reports a shortage from the start, so only the delay of the limit remains.
+// No log has free space beyond its reserve, so only the delay of the limit remains.
 func TestUploadLimitStartsBeforeASmallLogDiskIsFull(t *testing.T) {
 	runPackingTest(t, func(f packingFixture) {
 		const capacityBytes = 512 << 10
@@ -211,7 +210,9 @@ func TestUploadLimitStartsBeforeASmallLogDiskIsFull(t *testing.T) {
 			}
 			time.Sleep(250 * time.Millisecond)
 		}
-		knownbug.ExpectFailure(f.t, "fix16-02-late", violation)
+		if violation != nil {
+			f.t.Error(violation)
+		}
 		for _, m := range machines {
 			m.process.trap.Store(nil)
 			m.logAvailableBytes.Store(0)

@@ -22,10 +22,10 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-// fillDiskWhileFragmentsExist leaves m no room for a body until its present fragments are deleted.
-func (m *machine) fillDiskWhileFragmentsExist() {
+// fillDiskWhileFragmentsExist leaves m availableBytes, which is no room for a body, until its present fragments are deleted.
+func (m *machine) fillDiskWhileFragmentsExist(availableBytes uint64) {
 	ctx, paths := m.deployment.t.Context(), m.listFragmentFiles()
-	m.setAvailableBytes(reserveBytes / 4)
+	m.setAvailableBytes(availableBytes)
 	go func() {
 		for wait.Sleep(ctx, time.Second) == nil {
 			if !slices.ContainsFunc(m.listFragmentFiles(), func(path string) bool { return slices.Contains(paths, path) }) {
@@ -80,7 +80,7 @@ func TestDisksFullOfSupersededCopiesLoseNothingAndNameTheRemedy(t *testing.T) {
 		heal := f.cutRoutes(isBetweenClusters)
 		video := f.putObject("video", object.ChunkSize+1)
 		for _, m := range f.listMachines(topology.ClusterA) {
-			m.fillDiskWhileFragmentsExist()
+			m.fillDiskWhileFragmentsExist(reserveBytes / 4)
 		}
 		require.Value(f.operator.Failover(f.t.Context(), topology.ClusterB))
 		f.sendRequest(topology.ClusterB, s3client.Request{Method: http.MethodDelete, Key: "video"})
@@ -107,7 +107,7 @@ func TestHeldCopiesLeaveRoomForLiveObjects(t *testing.T) {
 		f.putObject("video", object.ChunkSize+1)
 		require.NoError(f.t, f.waitForStatus(chaos.CheckDrained))
 		for _, m := range f.listMachines(topology.ClusterA) {
-			m.fillDiskWhileFragmentsExist()
+			m.fillDiskWhileFragmentsExist(reserveBytes - object.ChunkSize/2)
 		}
 		require.Value(f.operator.Failover(f.t.Context(), topology.ClusterB))
 		f.sendRequest(topology.ClusterB, s3client.Request{Method: http.MethodDelete, Key: "video"})
@@ -135,10 +135,10 @@ func TestLowSpaceEvictsHeldCopiesStepByStep(t *testing.T) {
 	runErasureTest(t, func(f *erasureFixture) {
 		keys := strings.Split("abcdefgh", "")
 		f.holdCopies(keys)
-		f.setPackDiskSpace(packReserveBytes + 1<<10) // The disks together have less room than the copies occupy.
+		f.setPackDiskSpace(packReserveBytes)
 		f.waitForRemedy(problem.HeldCopiesEvicted, "drain undo")
-		f.putObject("live", object.ChunkSize+1)
 		f.setPackDiskSpace(diskBytes / 2)
+		f.putObject("live", object.ChunkSize+1)
 		time.Sleep(2 * time.Minute)
 		if a, b := f.countHeldCopies(topology.ClusterA), f.countHeldCopies(topology.ClusterB); a != 7 || b != 8 {
 			f.t.Errorf("cluster a holds %d copies and cluster b %d, expected 7 and 8", a, b)
@@ -159,6 +159,20 @@ func TestLowSpaceKeepsHeldCopiesThatCannotRelieveIt(t *testing.T) {
 		if count := f.countHeldCopies(topology.ClusterA); count != int64(len(keys)) {
 			f.t.Errorf("cluster a holds %d copies while it accepts uploads, expected %d", count, len(keys))
 		}
+		for situation, setSpace := range map[string]func(){
+			"while live objects fit":                   func() { f.setPackDiskSpace(packReserveBytes + 1<<10) },
+			"although they cannot free the pack disks": func() { f.setPackDiskSpace(packReserveBytes - 1<<20) },
+			"although they cannot free the log disks": func() {
+				f.setPackDiskSpace(diskBytes / 2)
+				f.listMachines(topology.ClusterA)[1].logAvailableBytes.Store(reserveBytes / 4)
+			},
+		} {
+			setSpace()
+			time.Sleep(30 * time.Second)
+			if count := f.countHeldCopies(topology.ClusterA); count != int64(len(keys)) {
+				f.t.Fatalf("cluster a has evicted %d of %d copies %s", int64(len(keys))-count, len(keys), situation)
+			}
+		}
 		f.setPackDiskSpace(packReserveBytes)
 		f.waitForRemedy(problem.HeldCopiesEvicted, "drain undo")
 	})
@@ -170,7 +184,7 @@ func TestUndoThatFillsTheDisksEvictsNoneOfItsSources(t *testing.T) {
 		f.putObject("restored", object.ChunkSize+1)
 		require.NoError(f.t, f.waitForStatus(chaos.CheckDrained))
 		for _, m := range f.listMachines(topology.ClusterA) {
-			m.fillDiskWhileFragmentsExist()
+			m.fillDiskWhileFragmentsExist(reserveBytes / 4)
 		}
 		f.setPackDiskSpace(diskBytes / 2)
 		f.putObject("remaining", object.ChunkSize+1)
@@ -182,7 +196,7 @@ func TestUndoThatFillsTheDisksEvictsNoneOfItsSources(t *testing.T) {
 		require.NoError(f.t, f.waitForStatus(chaos.CheckDrained))
 		f.requireUndo(admin.UndoRequest{Epoch: 1, Bucket: "simulation", Prefix: "restored"}, "restored")
 		require.NoError(f.t, f.waitUntilReplicated())
-		f.setPackDiskSpace(reserveBytes / 4)
+		f.setPackDiskSpace(packReserveBytes)
 		time.Sleep(5 * time.Minute)
 		report := require.Value(f.admin.GetDrainReport(f.t.Context(), 1, 0))
 		if heldCount, evictedCount := f.countHeldCopies(topology.ClusterA), report.Held.EvictedCopies[topology.ClusterA]; heldCount != 1 || evictedCount != 0 {
@@ -201,7 +215,7 @@ func TestUndoPausesTheEvictionForALimitedTime(t *testing.T) {
 		f.sendRequest(topology.ClusterB, s3client.Request{Method: http.MethodDelete, Key: "held"})
 		require.NoError(f.t, f.waitForStatus(chaos.CheckDrained))
 		f.requireUndo(admin.UndoRequest{Epoch: 1, Bucket: "simulation", Prefix: "other"})
-		f.setPackDiskSpace(reserveBytes / 4)
+		f.setPackDiskSpace(packReserveBytes)
 		time.Sleep(shard.EvictionPause - 10*time.Second)
 		if count := f.countHeldCopies(topology.ClusterA); count != 1 {
 			f.t.Errorf("cluster a holds %d copies during the pause, expected 1", count)

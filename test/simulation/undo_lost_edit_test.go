@@ -65,7 +65,7 @@ func TestUndoExposesNoKeyWhoseEditedCopyWasEvicted(t *testing.T) {
 				m.setAvailableBytes(availableBytes)
 			}
 		}
-		setPackDiskSpace(reserveBytes / 4)
+		setPackDiskSpace(packReserveBytes)
 		require.NoError(f.t, f.waitForStatus(func(status *admin.Status) error {
 			if !slices.ContainsFunc(status.Problems, func(found problem.Problem) bool { return found.Kind == problem.HeldCopiesEvicted }) {
 				return fmt.Errorf("the problems are %+v, expected %s", status.Problems, problem.HeldCopiesEvicted)

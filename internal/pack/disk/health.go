@@ -72,6 +72,10 @@ type Status struct {
 	InventoryGeneration uint64     `json:"inventory_generation"`
 	Scrub               ScrubState `json:"scrub"`
 
+	// DeficitBytes is the part of the reserve that is in use.
+	DeficitBytes uint64       `json:"-"`
+	DeviceID     vfs.DeviceID `json:"-"`
+
 	usableBytes uint64
 	writerCount int
 }
@@ -84,6 +88,8 @@ type health struct {
 	invalidationCount          uint64
 	totalBytes, availableBytes uint64
 	usableBytes                uint64 // The free space above the floor of the reserve.
+	deficitBytes               uint64
+	deviceID                   vfs.DeviceID
 	damageCount                uint64
 	scrub                      ScrubState
 	unlistedDirectory          string // The last directory of a shard that could not be listed. The probe tries it again.
@@ -117,7 +123,7 @@ func (d *Disk) GetStatus() Status {
 		TotalBytes: h.totalBytes, AvailableBytes: h.availableBytes, SyncSeconds: max(h.syncDuration, stallDuration).Seconds(),
 		ReadBytes: d.readBytes.Load(), WrittenBytes: d.writtenBytes.Load(), DamagedFragments: h.damageCount, Scrub: h.scrub,
 		IsInventoried: h.inventoryGeneration != 0 && len(d.unreported) == 0, InventoryGeneration: h.inventoryGeneration,
-		usableBytes: h.usableBytes, writerCount: h.writerCount,
+		DeficitBytes: h.deficitBytes, DeviceID: h.deviceID, usableBytes: h.usableBytes, writerCount: h.writerCount,
 	}
 	switch {
 	case errors.Is(failure, errNoStamp) || errors.Is(failure, fs.ErrNotExist):
@@ -224,7 +230,7 @@ func (d *Disk) runMonitor(ctx context.Context) {
 			}
 			h.failure = err
 			h.totalBytes, h.availableBytes = usage.TotalBytes, usage.AvailBytes-min(usage.AvailBytes, reserveBytes)
-			h.usableBytes = usage.AvailBytes - min(usage.AvailBytes, floorBytes)
+			h.usableBytes, h.deficitBytes = usage.AvailBytes-min(usage.AvailBytes, floorBytes), reserveBytes-min(usage.AvailBytes, reserveBytes)
 			h.syncDuration -= h.syncDuration / 8 // A disk that is avoided gets no new samples.
 		})
 		if err != nil && failure == nil {
@@ -257,6 +263,9 @@ func (d *Disk) checkDirectory(mayFormat, needsProbe bool) (vfs.DiskUsage, error)
 		return vfs.DiskUsage{}, err
 	}
 	d.checkLatestFragment()
+	if info, err := d.fs.Stat(d.directory); err == nil {
+		d.updateHealth(func(h *health) { h.deviceID = info.DeviceID() })
+	}
 	usage, _ := d.fs.GetDiskUsage(d.directory)
 	return cmp.Or(usage, vfs.DiskUsage{TotalBytes: unknownCapacity, AvailBytes: unknownCapacity}), nil
 }

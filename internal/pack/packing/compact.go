@@ -30,8 +30,7 @@ func (s *Service) CompactShard(ctx context.Context, id topology.ShardID) error {
 	if errors.Is(reclaimError, errUnreadableBodies) {
 		reclaimError = nil // Nothing can move them, and the status reports their packs.
 	}
-	// This round packs the whole log in the caller's class, so its duration must not limit uploads.
-	packingError := w.packer.runRound(ctx, &packingRound{endPosition: s.options.Log.GetEndPosition()}, new(uploadLimiter))
+	packingError := w.packer.runRound(ctx, &packingRound{endPosition: s.options.Log.GetEndPosition()})
 	if errors.Is(packingError, packstore.ErrFull) {
 		packingError = nil // The log keeps the live bodies and erases the dead ones, and the status reports the full disks.
 	}

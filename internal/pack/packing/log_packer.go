@@ -21,10 +21,9 @@ const (
 // logPacker moves bodies from the leader's log into packs.
 type logPacker struct {
 	*worker
-	store   sharedStore
-	writer  *packwriter.Writer
-	lock    *semaphore.Weighted // Held while bodies are being moved.
-	limiter uploadLimiter
+	store  sharedStore
+	writer *packwriter.Writer
+	lock   *semaphore.Weighted // Held while bodies are being moved.
 
 	// Only the periodic task uses these.
 	schedule     roundSchedule
@@ -40,12 +39,13 @@ type packingRound struct {
 }
 
 func (p *logPacker) packAgedBodies(ctx context.Context) error {
-	if !p.options.Packs.CanWriteFullStrength() {
-		p.limiter.removeLimit()
+	if !p.options.Packs.CanWriteFullStrength() && !p.mayPackIntoReserve() {
 		return nil // The log's compaction bounds its garbage meanwhile.
 	}
 	round := packingRound{endPosition: p.agedPosition.Load(), minCost: p.getPackSize() / minPackDivisor}
 	switch {
+	case p.Group.IsLogThrottling() && !p.schedule.hasFailed:
+		round.minCost = 0 // Uploads wait, and one body keeps its whole segment.
 	case p.schedule.isFlushDue():
 		if !p.waitingSince.IsZero() && time.Since(p.waitingSince) >= maxWaitFactor*p.options.PackAge {
 			round.minCost = 0
@@ -59,7 +59,7 @@ func (p *logPacker) packAgedBodies(ctx context.Context) error {
 		round.endPosition = p.options.Log.GetEndPosition()
 	}
 	start := time.Now()
-	err := p.runRound(scheduler.WithClass(ctx, scheduler.ClassIngest), &round, &p.limiter)
+	err := p.runRound(scheduler.WithClass(ctx, scheduler.ClassIngest), &round)
 	p.schedule.recordRound(start, &round, err)
 	if err == nil && (round.movedCost > 0 || round.remainingCost == 0) {
 		p.waitingSince = time.Time{}
@@ -70,21 +70,13 @@ func (p *logPacker) packAgedBodies(ctx context.Context) error {
 	return err
 }
 
-// runRound packs the bodies of round, and sets its costs. While the log of a voter is filling its disk, it reports its rate to limiter.
-func (p *logPacker) runRound(ctx context.Context, round *packingRound, limiter *uploadLimiter) (err error) {
+// runRound packs the bodies of round, and sets its costs.
+func (p *logPacker) runRound(ctx context.Context, round *packingRound) (err error) {
 	if err := p.lock.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer p.lock.Release(1)
-	limiter.beginRound()
-	observePack := func(cost int64) {
-		if p.Group.IsLogFillingDisk() {
-			limiter.observePack(cost)
-		} else {
-			p.limiter.removeLimit() // The log can buffer the uploads, whatever delays packing.
-		}
-	}
-	target := relocator{worker: p.worker, slots: p.logPacks, writer: p.writer, shared: &p.store, movedBytes: &p.packedBytes, observePack: observePack}
+	target := relocator{worker: p.worker, slots: p.logPacks, writer: p.writer, shared: &p.store, movedBytes: &p.packedBytes}
 	var queuedCost int64
 	walkError := p.Shard.WalkLogBodies(ctx, func(body shard.StoredBody) bool {
 		if body.Body.Location.GetEndPosition() > round.endPosition {
@@ -96,7 +88,11 @@ func (p *logPacker) runRound(ctx context.Context, round *packingRound, limiter *
 	if err = cmp.Or(err, walkError); err == nil && target.pendingCost >= round.minCost {
 		err = target.flushBodies(ctx)
 	}
-	limiter.endRound(err)
 	round.movedCost, round.remainingCost = queuedCost-target.pendingCost, target.pendingCost
 	return cmp.Or(err, target.readError)
+}
+
+// mayPackIntoReserve reports whether packing would free more than it takes on file systems that have both a log and packs.
+func (w *worker) mayPackIntoReserve() bool {
+	return w.Group.IsLogFillingDisk() && w.options.Packs.CanPackIntoReserve()
 }

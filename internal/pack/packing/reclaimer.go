@@ -49,9 +49,9 @@ func (s reserveStore) Write(ctx context.Context, id pack.ID, data []byte, _ pack
 	return s.packs.WriteIntoReserve(ctx, id, data)
 }
 
-// isFull includes nearly full disks while they can cost held copies, so that dead space is freed before the next eviction.
+// isFull includes disks that garbage is about to fill.
 func (r *reclaimer) isFull() bool {
-	return r.options.Log.IsFull() || r.options.Packs.IsFull() || (len(r.Shard.ListHolds()) > 0 && r.options.Packs.IsNearlyFull())
+	return r.options.Log.IsFull() || r.options.Packs.IsFull() || r.IsFreeingUrgent()
 }
 
 func (r *reclaimer) reclaimIfDue(ctx context.Context) error {

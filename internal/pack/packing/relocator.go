@@ -29,11 +29,10 @@ func getCost(body *shard.StoredBody) int64 { return max(int64(body.Body.GetLengt
 // relocator moves bodies into new packs, in the order in which they are added.
 type relocator struct {
 	*worker
-	slots       *semaphore.Weighted
-	writer      *packwriter.Writer
-	shared      *sharedStore // The store of writer, if the bodies are in the log.
-	movedBytes  *atomic.Uint64
-	observePack func(cost int64) // If set, it is called after each pack that has taken bodies.
+	slots      *semaphore.Weighted
+	writer     *packwriter.Writer
+	shared     *sharedStore // The store of writer, if the bodies are in the log.
+	movedBytes *atomic.Uint64
 
 	pending     []shard.StoredBody
 	pendingCost int64
@@ -52,7 +51,7 @@ func (r *relocator) queueBody(ctx context.Context, body shard.StoredBody) error 
 
 // flushBodies moves the queued bodies into one pack.
 func (r *relocator) flushBodies(ctx context.Context) error {
-	bodies, cost := r.pending, r.pendingCost
+	bodies := r.pending
 	if r.pending, r.pendingCost = nil, 0; len(bodies) == 0 {
 		return nil
 	}
@@ -62,9 +61,6 @@ func (r *relocator) flushBodies(ctx context.Context) error {
 	}
 	if err == nil {
 		err = r.commitRelocations(ctx, relocations)
-	}
-	if err == nil && len(relocations) > 0 && r.observePack != nil {
-		r.observePack(cost)
 	}
 	return cmp.Or(err, target.Close(ctx))
 }

@@ -45,6 +45,10 @@ type Options struct {
 	Scheduler        *scheduler.Scheduler
 	GetConfiguration func() *control.Configuration
 	Now              func() time.Time // The wall clock.
+	// GetCompactedBytes returns the size of the segments that only packing can free.
+	GetCompactedBytes func() uint64
+	// FindLogDisk returns the pack disk on the file system of the log, or zero.
+	FindLogDisk func() topology.DiskID
 	// PackAge replaces DefaultPackAge. The intervals of packing and reclaiming are derived from it.
 	PackAge time.Duration
 	Logger  *slog.Logger
@@ -66,6 +70,7 @@ type Service struct {
 	packedBytes, rewrittenBytes atomic.Uint64
 
 	agedPosition atomic.Uint64 // Of the log, before which bodies are old enough to be packed.
+	space        atomic.Pointer[spaceState]
 	stopAges     func()
 }
 
@@ -73,9 +78,11 @@ type Service struct {
 func Start(options Options) *Service {
 	options.PackAge = cmp.Or(options.PackAge, DefaultPackAge)
 	s := &Service{options: options, logPacks: semaphore.NewWeighted(logPackSlots), rewrites: semaphore.NewWeighted(rewriteSlots)}
+	s.space.Store(new(spaceState))
 	ctx, cancel := context.WithCancel(context.Background())
 	var tracker sync.WaitGroup
 	tracker.Go(func() { s.trackLogAges(ctx) })
+	tracker.Go(func() { (&spaceMonitor{Service: s}).monitorSpace(ctx) })
 	s.stopAges = func() { cancel(); tracker.Wait() }
 	options.Packs.HandleSharedWrites(s.buildRange)
 	s.runner = maintenance.StartRunner(maintenance.RunnerOptions[*worker]{Host: options.Host, Logger: options.Logger, NewWorker: s.newWorker})
@@ -128,7 +135,6 @@ func (s *Service) newWorker(leader *maintenance.Leader) *worker {
 	w.packer.writer = leader.NewPackWriter(&w.packer.store, incarnation)
 	firstRoundAt := time.Now().Add(getPhase(leader.ID, s.getRoundInterval()))
 	w.packer.schedule = roundSchedule{packSize: s.getPackSize(), flushInterval: s.getRoundInterval(), flushAt: firstRoundAt, packAt: firstRoundAt, lastStart: time.Now()}
-	w.packer.limiter.overdueDelay = max(s.options.PackAge, minOverdueDelay)
 	w.reclaimer = reclaimer{
 		worker: w, writer: leader.NewPackWriter(reserveStore{s.options.Packs}, incarnation), lock: semaphore.NewWeighted(1),
 		lastRoundAt: time.Now().Add(-getPhase(leader.ID, s.options.PackAge/reclaimRoundsPerPackAge)), lowestDeadShare: 1,

@@ -30,7 +30,8 @@ func (s *sharedStore) Write(ctx context.Context, id pack.ID, data []byte, _ pack
 	bodies := s.bodies
 	s.bodies = nil
 	replicas := packstore.Replicas{
-		BodyBytes: getEndOffset(&bodies[len(bodies)-1]),
+		BodyBytes:     getEndOffset(&bodies[len(bodies)-1]),
+		MayUseReserve: s.mayPackIntoReserve(),
 		DescribeRange: func(offset, size int64) []byte {
 			return codec.Encode(&shard.RelocateBodies{Pack: id.Number, Relocations: selectBodies(bodies, offset, size)})
 		},

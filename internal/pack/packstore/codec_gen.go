@@ -14,6 +14,108 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *SpaceReport) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 7
+	o = append(o, 0x97)
+	o = msgp.AppendUint64(o, z.GarbageBytes)
+	o = msgp.AppendUint64(o, z.HeldBytes)
+	o = msgp.AppendUint64(o, z.HeldCopyCount)
+	o = msgp.AppendUint64(o, uint64(z.LogDisk))
+	o = msgp.AppendUint64(o, z.PackingBytes)
+	o = msgp.AppendUint64(o, z.LogDeficitBytes)
+	o = msgp.AppendBool(o, z.CanPack)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SpaceReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.GarbageBytes, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "GarbageBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HeldBytes, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HeldBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HeldCopyCount, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HeldCopyCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LogDisk")
+				return
+			}
+			z.LogDisk = topology.DiskID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.PackingBytes, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PackingBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.LogDeficitBytes, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LogDeficitBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.CanPack, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CanPack")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *SpaceReport) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Targets) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 1
@@ -371,14 +473,15 @@ func (z *deleteRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *diskReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, uint64(z.ID))
 	o = msgp.AppendString(o, z.Directory)
 	o = msgp.AppendBool(o, z.IsRetiring)
 	o = msgp.AppendUint64(o, z.TotalBytes)
 	o = msgp.AppendUint64(o, z.AvailableBytes)
 	o = msgp.AppendUint64(o, z.InventoryGeneration)
+	o = msgp.AppendUint64(o, z.DeficitBytes)
 	return
 }
 
@@ -443,6 +546,14 @@ func (z *diskReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.DeficitBytes, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DeficitBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -457,7 +568,7 @@ func (z *diskReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *diskReport) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Directory) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Directory) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -543,8 +654,8 @@ func (z *grantRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *nodeReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Disks)))
 	for za0001 := range z.Disks {
 		o, err = z.Disks[za0001].MarshalMsg(o)
@@ -552,6 +663,11 @@ func (z *nodeReport) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Disks", za0001)
 			return
 		}
+	}
+	o, err = z.Space.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Space")
+		return
 	}
 	return
 }
@@ -590,6 +706,14 @@ func (z *nodeReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Space.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Space")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -608,6 +732,7 @@ func (z *nodeReport) Msgsize() (s int) {
 	for za0001 := range z.Disks {
 		s += z.Disks[za0001].Msgsize()
 	}
+	s += z.Space.Msgsize()
 	return
 }
 

@@ -16,7 +16,7 @@ import (
 //msgp:replace topology.NodeID with:uint32
 //msgp:replace topology.ShardID with:uint32
 //msgp:replace scheduler.Class with:uint8
-//msgp:vartuple writeRequest repairRequest candidate pieceHeader grantRequest buildRequest streamProgress readRequest deleteRequest nodeReport diskReport Targets target
+//msgp:vartuple writeRequest repairRequest candidate pieceHeader grantRequest buildRequest streamProgress readRequest deleteRequest nodeReport diskReport SpaceReport Targets target
 
 const (
 	// methodWrite opens a stream. Its reply is a diskReport, sent when the fragment is durable.
@@ -133,6 +133,19 @@ type deleteRequest struct {
 // nodeReport lists the disks of a node that are neither missing nor failed.
 type nodeReport struct {
 	Disks []diskReport
+	Space SpaceReport
+}
+
+// SpaceReport describes a node's log and the shards that it leads.
+type SpaceReport struct {
+	// GarbageBytes is what urgent work can free on the pack disks, without parity.
+	GarbageBytes             uint64
+	HeldBytes, HeldCopyCount uint64
+	// LogDisk is the pack disk on the file system of the log, or zero. PackingBytes is its room for packs of logs, even if it is full.
+	LogDisk         topology.DiskID
+	PackingBytes    uint64
+	LogDeficitBytes uint64 // The part of the log's reserve that is in use.
+	CanPack         bool
 }
 
 type diskReport struct {
@@ -142,7 +155,7 @@ type diskReport struct {
 	TotalBytes     uint64
 	AvailableBytes uint64
 
-	InventoryGeneration uint64 // See disk.Status.
+	InventoryGeneration, DeficitBytes uint64 // See disk.Status.
 }
 
 // selectLane returns the lane for a transfer of size bytes.

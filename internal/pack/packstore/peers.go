@@ -17,6 +17,8 @@ const (
 	reportInterval = 2 * time.Second
 	retryInterval  = 250 * time.Millisecond
 	reportTimeout  = 2 * time.Second
+	// Uploads can use up the space of a peer that is low on it within reportInterval.
+	reportIntervalWhenLow = 500 * time.Millisecond
 )
 
 // Members is what a Store needs to know of its cluster.
@@ -82,8 +84,12 @@ func (s *Store) pollPeer(ctx context.Context, node topology.NodeID, pollNow <-ch
 			}
 		})
 		if wait.Sleep(ctx, retryInterval) == nil && err == nil {
+			interval := reportInterval
+			if report.isLow() {
+				interval = reportIntervalWhenLow
+			}
 			select {
-			case <-time.After(reportInterval - retryInterval):
+			case <-time.After(interval - retryInterval):
 			case <-pollNow:
 			case <-ctx.Done():
 			}

@@ -84,11 +84,14 @@ func (s *Store) handleDelete(request *transport.Request) {
 
 func (s *Store) handleReport(request *transport.Request) {
 	var report nodeReport
+	if space := s.spaceReport.Load(); space != nil {
+		report.Space = *space
+	}
 	for _, d := range s.options.Disks.List() {
 		if status := d.GetStatus(); !status.State.IsLost() {
 			report.Disks = append(report.Disks, diskReport{
 				ID: status.ID, Directory: status.Directory, IsRetiring: status.State == disk.StateRetiring,
-				TotalBytes: status.TotalBytes, AvailableBytes: status.AvailableBytes, InventoryGeneration: status.InventoryGeneration,
+				TotalBytes: status.TotalBytes, AvailableBytes: status.AvailableBytes, InventoryGeneration: status.InventoryGeneration, DeficitBytes: status.DeficitBytes,
 			})
 		}
 	}

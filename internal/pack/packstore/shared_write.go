@@ -28,6 +28,8 @@ type Replicas struct {
 	Nodes []topology.NodeID
 	// BodyBytes is the length of the pack's prefix that consists of those bodies.
 	BodyBytes int64
+	// MayUseReserve lets the pack use the SpaceReport.PackingBytes of full nodes.
+	MayUseReserve bool
 	// DescribeRange returns the description from which a RangeBuilder builds size bytes at offset of the pack. It is called concurrently.
 	DescribeRange func(offset, size int64) []byte
 }
@@ -37,7 +39,7 @@ type RangeBuilder func(ctx context.Context, shard topology.ShardID, description 
 
 // WriteShared is Write at full strength, with a fragment on each of replicas and on this node if the placement permits it.
 func (s *Store) WriteShared(ctx context.Context, id pack.ID, data []byte, replicas Replicas) (pack.Layout, error) {
-	return s.writePack(ctx, id, data, writeOptions{reservation: id.Number, replicas: &replicas})
+	return s.writePack(ctx, id, data, writeOptions{reservation: id.Number, replicas: &replicas, usesPackingBudgets: replicas.MayUseReserve})
 }
 
 // preferReplicas gives the first fragments of placed, which hold data, to replicas, and the next to self.

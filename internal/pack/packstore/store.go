@@ -54,6 +54,7 @@ type Store struct {
 	grants               grantTable
 	inflow               *scheduler.Inflow
 	counters             counters
+	spaceReport          atomic.Pointer[SpaceReport]
 
 	// repairMemory and layoutMemory bound the cells that the node rebuilds in scheduler.ClassRepair and in other classes.
 	repairMemory, layoutMemory *semaphore.Weighted

@@ -28,6 +28,7 @@ type nodeView struct {
 	isLost                    bool // Down for the repair delay.
 	isFull                    bool // It has disks in service, and none has room.
 	availableBytes            uint64
+	reserveDisk               topology.DiskID // If not zero, availableBytes is a part of this disk's reserve.
 }
 
 // GetView returns the store's current view.
@@ -113,7 +114,9 @@ func (v *View) listCandidates(isSelected func(*nodeView) bool) []candidate {
 	for index := range v.nodes {
 		if n := &v.nodes[index]; isSelected(n) {
 			sortKey := rand.ExpFloat64() / float64(n.availableBytes+1)
-			candidates = append(candidates, candidate{node: n.id, domain: n.domain, sortKey: sortKey, mayUseReserve: v.mayUseReserve, keepsHeadroom: v.keepsHeadroom})
+			candidates = append(candidates, candidate{
+				node: n.id, domain: n.domain, disk: n.reserveDisk, sortKey: sortKey, mayUseReserve: v.mayUseReserve || n.reserveDisk != 0, keepsHeadroom: v.keepsHeadroom,
+			})
 		}
 	}
 	slices.SortFunc(candidates, func(x, y candidate) int { return cmp.Compare(x.sortKey, y.sortKey) })

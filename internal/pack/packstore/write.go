@@ -41,12 +41,13 @@ func (v *View) canHoldCode(isSelected func(*nodeView) bool) bool {
 }
 
 type writeOptions struct {
-	reservation   uint64
-	strength      pack.Strength
-	mayUseReserve bool
-	keepsHeadroom bool
-	replicas      *Replicas          // May be nil.
-	remote        *RemoteDestination // Nil for the node's own cluster.
+	reservation        uint64
+	strength           pack.Strength
+	mayUseReserve      bool
+	usesPackingBudgets bool
+	keepsHeadroom      bool
+	replicas           *Replicas          // May be nil.
+	remote             *RemoteDestination // Nil for the node's own cluster.
 }
 
 func (s *Store) writePack(ctx context.Context, id pack.ID, data []byte, options writeOptions) (pack.Layout, error) {
@@ -60,6 +61,9 @@ func (s *Store) writePack(ctx context.Context, id pack.ID, data []byte, options 
 		view, failureCount := s.newView(options.mayUseReserve), len(failures)
 		if options.remote != nil {
 			view = s.newRemoteView(options.remote.Targets)
+		}
+		if options.usesPackingBudgets {
+			view.addPackingBudgets()
 		}
 		if options.keepsHeadroom {
 			view = view.subtractHeadroom(size)

@@ -38,25 +38,12 @@ func (r Request) replyToProposal(result any, err error) {
 // handleProposeUpload is handlePropose for the commands that add content, which a full disk refuses first.
 func (s *Server) handleProposeUpload(request Request) {
 	switch {
-	case !s.admitProposal(request):
+	case !s.admitProposal(request, len(request.Payload)):
 	case len(request.Payload) >= minLargeCommandSize:
 		go s.proposeLargeCommand(request)
 	default:
 		handlePropose(request)
 	}
-}
-
-// admitProposal reports whether the disks have room for the content of request, and otherwise refuses it.
-func (s *Server) admitProposal(request Request) bool {
-	switch {
-	case !request.Group.GetShortage().AdmitsUpload(len(request.Payload)):
-		request.ReplyError(ErrDiskFull)
-	case s.admitUpload != nil && !s.admitUpload(request.ID, len(request.Payload)):
-		request.ReplyError(ErrOverloaded)
-	default:
-		return true
-	}
-	return false
 }
 
 func (s *Server) handleReadObject(request Request) error {

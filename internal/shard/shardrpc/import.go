@@ -48,7 +48,7 @@ func handleHasBucketRecords(request Request) error {
 func (s *Server) handleProposeImport(request Request) {
 	if len(request.Payload) >= minLargeCommandSize || !request.Group.AcceptsWrites() {
 		s.handleProposeUpload(request)
-	} else if s.admitProposal(request) {
+	} else if s.admitProposal(request, len(request.Payload)) {
 		go func() {
 			ctx := scheduler.WithClass(request.call.GetContext(), scheduler.ClassDrain)
 			result, err := request.Group.Commit(ctx, multiraft.AnyTerm, request.Payload)

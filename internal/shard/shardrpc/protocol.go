@@ -44,6 +44,7 @@ var (
 	ErrOverloaded     = transport.NewError(302, "the shard's leader is overloaded")
 	ErrDiskFull       = transport.NewError(303, "a disk of the shard is full")
 	ErrOutcomeUnknown = transport.NewError(304, "the shard's leader did not report the outcome")
+	ErrSpacePending   = transport.NewError(920, "the disks of the shard are freeing space")
 )
 
 // Address identifies a shard's Raft group in one cluster.

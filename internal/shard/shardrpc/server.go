@@ -37,8 +37,9 @@ type ServerOptions struct {
 	Host      *multiraft.Host
 	Scheduler *scheduler.Scheduler
 	Now       func() time.Time // The wall clock, for Last-Modified.
-	// AdmitUpload, if set, reports whether a shard's log may take an upload of byteCount bytes. It must not block.
-	AdmitUpload func(id topology.ShardID, byteCount int) bool
+	// ShouldDelayUpload, if set, reports whether an upload must wait for space that is being freed.
+	// lacksSpace says that it would otherwise be refused. It must not block.
+	ShouldDelayUpload func(group *multiraft.Group, lacksSpace bool) bool
 }
 
 // Server answers the requests that Routers send to this node's shards.
@@ -49,7 +50,7 @@ type Server struct {
 	bulkWorkers       *workerPool
 	listWorkers       *workerPool
 	uploads           uploadBacklogs
-	admitUpload       func(id topology.ShardID, byteCount int) bool
+	shouldDelayUpload func(group *multiraft.Group, lacksSpace bool) bool
 	pullerLookup      atomic.Pointer[PullerLookup]
 	settlementLookup  atomic.Pointer[SettlementLookup]
 	shippingRequester atomic.Pointer[ShippingRequester]
@@ -64,23 +65,23 @@ type Server struct {
 // NewServer registers the handlers of this package.
 func NewServer(options ServerOptions) *Server {
 	s := &Server{
-		transport:   options.Transport,
-		host:        options.Host,
-		scheduler:   options.Scheduler,
-		admitUpload: options.AdmitUpload,
-		clock:       newWallClock(options.Now),
-		readWorkers: newWorkerPool(readWorkerCount, readQueueSize),
-		bulkWorkers: newWorkerPool(bulkWorkerCount, bulkQueueSize),
-		listWorkers: newWorkerPool(listWorkerCount, listQueueSize),
-		uploads:     uploadBacklogs{backlogs: map[topology.ShardID]*scheduler.Backlog{}},
+		transport:         options.Transport,
+		host:              options.Host,
+		scheduler:         options.Scheduler,
+		shouldDelayUpload: options.ShouldDelayUpload,
+		clock:             newWallClock(options.Now),
+		readWorkers:       newWorkerPool(readWorkerCount, readQueueSize),
+		bulkWorkers:       newWorkerPool(bulkWorkerCount, bulkQueueSize),
+		listWorkers:       newWorkerPool(listWorkerCount, listQueueSize),
+		uploads:           uploadBacklogs{backlogs: map[topology.ShardID]*scheduler.Backlog{}},
 	}
 	s.Handle(methodFindLeader, s.announceLeader)
 	s.handleIfServing(methodPropose, handlePropose)
 	s.writeHandlers = map[transport.Method]func(Request){
 		methodProposeUpload: s.handleProposeUpload,
 		methodProposeEdit:   handleProposeEdit,
-		methodProposeDelete: handleProposeDelete,
-		methodProposePacked: handleProposePacked,
+		methodProposeDelete: s.handleProposeDelete,
+		methodProposePacked: s.handleProposePacked,
 	}
 	for method, handler := range s.writeHandlers {
 		s.handleIfServing(method, handler)

@@ -58,12 +58,10 @@ func (s *Server) proposeLargeCommand(request Request) {
 }
 
 // handleProposePacked is handlePropose for a small command that stands for a large body.
-func handleProposePacked(request Request) {
-	if !request.Group.GetShortage().AdmitsUpload(object.ChunkSize) {
-		request.ReplyError(ErrDiskFull)
-		return
+func (s *Server) handleProposePacked(request Request) {
+	if s.admitProposal(request, object.ChunkSize) {
+		handlePropose(request)
 	}
-	handlePropose(request)
 }
 
 // handleReservePacks raises the incarnation of the command, because its sender may not know of a restore.

@@ -43,6 +43,7 @@ type Compactor struct {
 	log                      *segmentlog.Log
 	index                    Index
 	cycleCount, removedCount atomic.Uint64
+	keptBytes                atomic.Uint64
 
 	lock *semaphore.Weighted // Guards the rest.
 
@@ -78,6 +79,9 @@ func (c *Compactor) GetCounts() (cycleCount, removedCount uint64) {
 	return c.cycleCount.Load(), c.removedCount.Load()
 }
 
+// GetKeptBytes returns the size of the segments that the last cycle could not empty or found not worth it.
+func (c *Compactor) GetKeptBytes() uint64 { return c.keptBytes.Load() }
+
 // Step removes the empty segments, and runs a cycle if one is due.
 func (c *Compactor) Step(ctx context.Context) error {
 	if err := c.lock.Acquire(ctx, 1); err != nil {
@@ -111,6 +115,11 @@ func (c *Compactor) emptySegments(ctx context.Context) error {
 		candidates = append(candidates, segments[0].ID)
 	}
 	c.minSegmentCount = min(c.minSegmentCount, len(segments))
+	var remainingBytes uint64
+	for _, segment := range segments {
+		remainingBytes += uint64(segment.Size)
+	}
+	c.keptBytes.Store(min(c.keptBytes.Load(), remainingBytes))
 	// A full disk gets the space of the empty segments before a cycle needs it.
 	if len(segments) > 0 && c.isCycleDue(floor, len(segments)) && (len(candidates) == 0 || !c.log.IsFull()) {
 		victims, err := c.runCycle(ctx, floor, segments)

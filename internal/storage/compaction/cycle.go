@@ -42,7 +42,7 @@ func (c *Compactor) isCycleDue(floor uint32, segmentCount int) bool {
 	log := c.log.GetStatistics()
 	hasChanged := floor != c.lastFloor || c.index.GetMutationCount() != c.lastMutationCount
 	elapsed := time.Since(c.lastStart)
-	if log.IsFull {
+	if log.IsFull || log.IsThrottling {
 		return hasChanged && elapsed >= 2*c.lastScanDuration
 	}
 	return hasChanged && elapsed >= max(IdleCycleInterval, idleDutyDivisor*c.lastScanDuration)
@@ -76,7 +76,7 @@ func SelectClass(log segmentlog.Statistics) scheduler.Class {
 
 func getMaxLiveShare(log segmentlog.Statistics) float64 {
 	switch {
-	case log.IsFull:
+	case log.IsFull, log.IsLow && log.IsThrottling:
 		return maxLiveShareWhenFull
 	case log.AvailableBytes >= lowUsageFreeSpaceRatio*log.SizeBytes:
 		return maxLiveShareAtLowUsage
@@ -108,6 +108,13 @@ func (c *Compactor) selectVictims(ctx context.Context, segments []segmentlog.Seg
 		budget -= liveBytes[segment.ID]
 		victims = append(victims, segment.ID)
 	}
+	var keptBytes uint64
+	for _, segment := range segments {
+		if len(victims) == 0 || getLiveShare(segment) > getMaxLiveShare(log) {
+			keptBytes += uint64(segment.Size)
+		}
+	}
+	c.keptBytes.Store(keptBytes)
 	return victims, nil
 }
 

@@ -56,17 +56,18 @@ type Options struct {
 
 // Statistics holds a log's counters, cumulative since Open, and its gauges.
 type Statistics struct {
-	WrittenBytes   uint64
-	SyncCount      uint64
-	SyncDuration   time.Duration
-	DiskReadCount  uint64
-	DiskReadBytes  uint64
-	SegmentCount   int
-	SizeBytes      uint64
-	PendingBytes   int64
-	AvailableBytes uint64
-	FreeBytes      uint64 // The part of AvailableBytes beyond the reserve.
-	IsFull         bool
+	WrittenBytes        uint64
+	SyncCount           uint64
+	SyncDuration        time.Duration
+	DiskReadCount       uint64
+	DiskReadBytes       uint64
+	SegmentCount        int
+	SizeBytes           uint64
+	PendingBytes        int64
+	AvailableBytes      uint64
+	FreeBytes           uint64 // The part of AvailableBytes beyond the reserve.
+	IsFull              bool
+	IsLow, IsThrottling bool // See Space.
 }
 
 // Log is safe for concurrent use.
@@ -287,6 +288,8 @@ func (l *Log) GetStatistics() Statistics {
 		DiskReadBytes: l.segments.readBytes.Load(),
 		PendingBytes:  l.GetPendingBytes(),
 		IsFull:        space.GetShortage() != ShortageNone,
+		IsLow:         space.IsLow(),
+		IsThrottling:  space.IsThrottling(),
 	}
 	if space.ReserveBytes > 0 { // The file system reports its free space.
 		statistics.AvailableBytes, statistics.FreeBytes = space.AvailableBytes, space.GetFreeBytes()

@@ -8,7 +8,7 @@ type Shortage uint8
 const (
 	ShortageNone      Shortage = 0
 	ShortageNoUploads Shortage = 11 // Small edits and deletes continue.
-	ShortageNoEdits   Shortage = 12 // Deletes continue.
+	ShortageNoEdits   Shortage = 12 // Deletes that remove something continue.
 	ShortageNoWrites  Shortage = 13
 )
 
@@ -39,7 +39,9 @@ type Space struct {
 	IndexBytes uint64
 	// UnflushedBytes bounds the next flush of the index. Only that releases segments, so only deletes may take its space.
 	UnflushedBytes uint64
-	segmentSize    uint64
+	// ExcessBytes is the size of the log beyond workingSegmentCount. GarbageBytes is the part of it that packing or compaction will free.
+	ExcessBytes, GarbageBytes uint64
+	segmentSize               uint64
 }
 
 // getFloorBytes returns the space that only elections and flushes of the index may use.
@@ -66,15 +68,20 @@ func (s Space) HasRoomToCatchUp(byteCount int) bool {
 	return s.GetCompactionBudget() >= s.segmentSize+s.UnflushedBytes+uint64(byteCount)
 }
 
+// HasRoomToCompact reports whether the index and two segments can be compacted at once. Edits stop one segment earlier.
+func (s Space) HasRoomToCompact() bool {
+	return s.GetCompactionBudget() >= 2*s.segmentSize+s.IndexBytes+s.UnflushedBytes
+}
+
 // GetShortage returns the level of s. The levels that admit uploads divide the upper half of the reserve.
 func (s Space) GetShortage() Shortage {
-	deficit := subtractOrZero(s.ReserveBytes, subtractOrZero(s.AvailableBytes, s.IndexBytes+s.UnflushedBytes))
+	deficit := s.GetDeficitBytes()
 	switch budget := s.GetCompactionBudget(); {
 	case deficit == 0:
 		return ShortageNone
 	case budget == 0:
 		return ShortageNoWrites
-	case budget < 2*s.segmentSize+s.UnflushedBytes:
+	case budget < 3*s.segmentSize+s.IndexBytes+s.UnflushedBytes: // Room to rewrite a pack and to compact a segment and the index.
 		return ShortageNoEdits
 	}
 	levelBytes := max(1, s.ReserveBytes/2/uint64(ShortageNoUploads-1))

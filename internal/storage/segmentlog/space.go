@@ -40,6 +40,7 @@ type spaceSample struct {
 type spaceMonitor struct {
 	sample            atomic.Pointer[spaceSample]
 	indexBytes        atomic.Uint64
+	persistentBytes   atomic.Uint64
 	getUnflushedBytes atomic.Pointer[func() uint64]
 
 	lock       chan struct{} // A semaphore that a measurement holds.
@@ -53,7 +54,10 @@ func (l *Log) GetSpace() Space {
 	}
 	sample := l.space.sample.Load()
 	appendedBytes := uint64(l.pendingBytes.Load()) + l.writtenBytes.Load() - sample.writtenBytes
+	excessBytes := l.getExcessBytes()
 	return Space{
+		ExcessBytes:    excessBytes,
+		GarbageBytes:   subtractOrZero(excessBytes, l.space.persistentBytes.Load()),
 		AvailableBytes: subtractOrZero(sample.availableBytes, appendedBytes),
 		TotalBytes:     sample.totalBytes,
 		ReserveBytes:   sample.reserveBytes,

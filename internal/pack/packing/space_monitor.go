@@ -1,0 +1,151 @@
+package packing
+
+import (
+	"context"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/base/wait"
+	"github.com/epochstore/epochstore/internal/multiraft"
+	"github.com/epochstore/epochstore/internal/pack/packstore"
+	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/storage/segmentlog"
+)
+
+const (
+	spaceInterval, spaceIntervalWhenLow = time.Second, 250 * time.Millisecond
+	// stallTimeout is the time after which garbage that has not shrunk counts as persistent.
+	stallTimeout = time.Minute
+	// maxMeasuredPackCount bounds the dropped packs of one shard that count as garbage.
+	maxMeasuredPackCount = 256
+)
+
+// spaceState is the immutable result of one run of the spaceMonitor.
+type spaceState struct {
+	cluster                       packstore.ClusterSpace
+	isFreeingUrgent, isThrottling bool
+	arePackDisksFull              bool
+}
+
+// spaceMonitor measures the node's garbage, and combines it with the other nodes' reports. See journal/space-admission.md.
+type spaceMonitor struct {
+	*Service
+	logStall, packStall stallDetector
+}
+
+func (m *spaceMonitor) monitorSpace(ctx context.Context) {
+	for {
+		m.updateSpaceState()
+		interval := spaceInterval
+		if m.space.Load().isFreeingUrgent || m.options.Log.IsFillingDisk() {
+			interval = spaceIntervalWhenLow
+		}
+		if wait.Sleep(ctx, interval) != nil {
+			return
+		}
+	}
+}
+
+func (m *spaceMonitor) updateSpaceState() {
+	packs, log := m.options.Packs, m.options.Log
+	cluster, toleratedBytes := packs.GetClusterSpace(), uint64(m.getPackSize())
+	state := &spaceState{
+		cluster: cluster, isFreeingUrgent: cluster.IsFreeingUrgent(toleratedBytes), isThrottling: cluster.IsThrottling(toleratedBytes), arePackDisksFull: packs.IsFull(),
+	}
+	m.space.Store(state)
+
+	space := log.GetSpace()
+	report := packstore.SpaceReport{
+		LogDisk: m.options.FindLogDisk(), LogDeficitBytes: space.GetDeficitBytes(), CanPack: packs.CanWriteFullStrength() || packs.CanPackIntoReserve(),
+	}
+	persistentBytes := m.logStall.findStalledBytes(space.ExcessBytes, toleratedBytes, space.IsThrottling())
+	if !report.CanPack {
+		persistentBytes = max(persistentBytes, m.options.GetCompactedBytes())
+	}
+	log.SetPersistentBytes(persistentBytes)
+
+	var garbageBytes uint64
+	for _, group := range m.options.Host.ListGroups() {
+		if !group.GetID().IsControl() && group.GetStatus().IsLeader {
+			s := group.GetStateMachine().(*shard.Shard)
+			if cluster.IsLow() {
+				garbageBytes += measureGarbage(s)
+			}
+			addHeldCopies(&report, s)
+		}
+	}
+	report.GarbageBytes = garbageBytes - m.packStall.findStalledBytes(garbageBytes, toleratedBytes/smallPackDivisor, state.isFreeingUrgent)
+	if report.LogDisk != 0 {
+		if report.PackingBytes = space.GetPackingBudget(); log.IsFillingDisk() && space.IsLow() {
+			report.GarbageBytes += log.GetSpace().GarbageBytes / 2 // A byte of packs counts as two on the disks.
+		}
+	}
+	packs.SetSpaceReport(report)
+}
+
+// measureGarbage returns the bytes of a shard's packs, without parity, that urgent work frees. Those tasks report a failure of the index.
+func measureGarbage(s *shard.Shard) uint64 {
+	totals, _ := s.GetPackTotals()
+	byteCount := max(0, totals.BodyBytes-totals.LiveBytes-int64(aggressivePolicy.maxShardDeadShare*float64(totals.BodyBytes)))
+	dropped, _ := s.ListDroppedPacks(maxMeasuredPackCount)
+	for _, layout := range dropped {
+		byteCount += layout.Size
+	}
+	releasedBytes, _ := s.SumReleasedBlobBytes()
+	return uint64(byteCount + releasedBytes)
+}
+
+func addHeldCopies(report *packstore.SpaceReport, s *shard.Shard) {
+	for _, hold := range s.ListHolds() {
+		report.HeldBytes, report.HeldCopyCount = report.HeldBytes+uint64(hold.ByteCount), report.HeldCopyCount+uint64(hold.CopyCount)
+	}
+}
+
+// stallDetector finds the part of a size that urgent work fails to free.
+type stallDetector struct {
+	stalledBytes uint64
+	// referenceBytes is the size at progressAt, when it had last shrunk or was not urgent.
+	referenceBytes uint64
+	progressAt     time.Time
+}
+
+// findStalledBytes takes the current size. Only a decrease by more than minProgressBytes counts as progress.
+func (d *stallDetector) findStalledBytes(sizeBytes, minProgressBytes uint64, isUrgent bool) uint64 {
+	switch {
+	case !isUrgent || d.progressAt.IsZero() || sizeBytes+minProgressBytes < d.referenceBytes:
+		d.referenceBytes, d.progressAt = sizeBytes, time.Now()
+	case time.Since(d.progressAt) >= stallTimeout:
+		d.stalledBytes, d.referenceBytes, d.progressAt = sizeBytes, sizeBytes, time.Now()
+	}
+	d.referenceBytes, d.stalledBytes = max(d.referenceBytes, sizeBytes), min(d.stalledBytes, sizeBytes)
+	return d.stalledBytes
+}
+
+// IsFreeingUrgent reports whether the cluster's garbage must be freed at once.
+func (s *Service) IsFreeingUrgent() bool { return s.space.Load().isFreeingUrgent }
+
+// ShouldDelayUpload reports whether an upload to the shard of group, which this node leads, must wait for space that is being freed.
+// lacksSpace says that it would otherwise be refused. It does not block.
+func (s *Service) ShouldDelayUpload(group *multiraft.Group, lacksSpace bool) bool {
+	state := s.space.Load()
+	if state.isThrottling || group.IsLogThrottling() {
+		return true
+	}
+	return lacksSpace && (state.isFreeingUrgent || state.cluster.CanEvictionFreeLogs(group.GetStatus().Voters))
+}
+
+// ShouldDelayPack is ShouldDelayUpload for a user's pack, on any node.
+func (s *Service) ShouldDelayPack(lacksSpace bool) bool {
+	state := s.space.Load()
+	// A report that is older than the refusal may also lack the garbage that caused it.
+	return state.isThrottling || (lacksSpace && (!state.arePackDisksFull || state.isFreeingUrgent || state.cluster.CanEvictionFreePacks()))
+}
+
+// NeedsEviction reports whether the disks of the shard of group are full without garbage, and deleting held copies can change that.
+func (s *Service) NeedsEviction(group *multiraft.Group) bool {
+	state := s.space.Load()
+	if state.isFreeingUrgent || group.IsLogThrottling() {
+		return false
+	}
+	return (state.arePackDisksFull && state.cluster.CanEvictionFreePacks()) ||
+		(group.GetShortage() != segmentlog.ShortageNone && state.cluster.CanEvictionFreeLogs(group.GetStatus().Voters))
+}

@@ -1,0 +1,76 @@
+package shard
+
+import (
+	"strings"
+
+	"github.com/epochstore/epochstore/internal/object"
+)
+
+// maxPurgeProbeCount bounds the deleted records that ClassifyDelete reads under one prefix.
+const maxPurgeProbeCount = 1024
+
+// DeleteEffect says what a delete does to the space of its shard.
+type DeleteEffect uint8
+
+// The values of DeleteEffect.
+const (
+	// DeleteAddsRow adds a delete marker or a tombstone, and removes nothing.
+	DeleteAddsRow DeleteEffect = iota
+	// DeletePurgesOtherShards is a purge that removes nothing here. It succeeds only if every shard applies it.
+	DeletePurgesOtherShards
+	// DeleteRemoves removes a version or an upload, or adds no row.
+	DeleteRemoves
+)
+
+// ClassifyDelete returns the effect that the encoded Write would have now. It reads the disk.
+func (s *Shard) ClassifyDelete(encoded []byte) (DeleteEffect, error) {
+	command, _, err := DecodeCommand(encoded)
+	write, isWrite := command.(*Write)
+	switch {
+	case err != nil || !isWrite:
+		return DeleteAddsRow, err
+	case write.Operation == OperationAbortUpload:
+		return DeleteRemoves, nil
+	case write.Operation == OperationDeletePrefix:
+		return s.classifyPurge(write.Key)
+	case write.Versioning == VersioningEnabled:
+		return DeleteAddsRow, nil
+	}
+	record, err := s.GetRecord(write.Key)
+	// A repeated delete replaces its tombstone, and must succeed as the first did.
+	if record != nil && (record.HasContent() || record.Content.Deleted || write.Versioning == VersioningExact) {
+		return DeleteRemoves, err
+	}
+	return DeleteAddsRow, err
+}
+
+func (s *Shard) classifyPurge(prefix object.Key) (effect DeleteEffect, err error) {
+	effect = DeletePurgesOtherShards
+	for _, first := range []object.Key{prefix, prefix.MakeVersionPrefix(), prefix.MakeUploadPrefix()} {
+		probeCount := 0
+		err = s.ScanRecords(first, func(key object.Key, record *object.Record) bool {
+			if key.Bucket != first.Bucket || !strings.HasPrefix(key.Name, first.Name) {
+				return false
+			}
+			if probeCount++; record.IsVisible() || probeCount > maxPurgeProbeCount {
+				effect = DeleteRemoves
+			}
+			return effect != DeleteRemoves
+		})
+		if err != nil || effect == DeleteRemoves {
+			break
+		}
+	}
+	return effect, err
+}
+
+// SumReleasedBlobBytes returns the size of the replaced content whose chunks await their deletion.
+func (s *Shard) SumReleasedBlobBytes() (byteCount int64, err error) {
+	err = scanValues(s.table.Load(), []byte{prefixUnreferencedBlob}, []byte{prefixUnreferencedBlob + 1}, func(_ []byte, blob *blobState) bool {
+		if blob.IsReleased {
+			byteCount += blob.Size
+		}
+		return true
+	})
+	return byteCount, err
+}

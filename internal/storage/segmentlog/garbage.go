@@ -1,0 +1,35 @@
+package segmentlog
+
+const (
+	// maxMarginBytes bounds the space that must be freed before throttled uploads continue.
+	maxMarginBytes = 16 << 30
+	// workingSegmentCount is the size that a log needs between two checkpoints, even on a full disk.
+	workingSegmentCount = 3
+)
+
+// GetMarginBytes returns the free space, above the reserve of a file system of totalBytes, below which garbage throttles uploads.
+func GetMarginBytes(totalBytes uint64) uint64 { return min(totalBytes/4, maxMarginBytes) }
+
+// IsThrottling reports whether uploads must wait until garbage has been freed. The rest of the free space is left to drains and to that work.
+func (s Space) IsThrottling() bool {
+	freeBytes := s.GetFreeBytes()
+	return freeBytes < GetMarginBytes(s.TotalBytes) && s.GarbageBytes > 2*freeBytes
+}
+
+// GetDeficitBytes returns the part of the reserve that is in use.
+func (s Space) GetDeficitBytes() uint64 {
+	return subtractOrZero(s.ReserveBytes, subtractOrZero(s.AvailableBytes, s.IndexBytes+s.UnflushedBytes))
+}
+
+// GetPackingBudget returns the space that packs of the log's bodies may take on its file system. They may
+// borrow from the upper half of the reserve as much as the log can return.
+func (s Space) GetPackingBudget() uint64 {
+	return subtractOrZero(s.GetFreeBytes()+min(s.ExcessBytes, s.ReserveBytes/2), s.GetDeficitBytes())
+}
+
+// SetPersistentBytes states how much of the log neither packing nor compaction will free. The rest of Space.ExcessBytes is garbage.
+func (l *Log) SetPersistentBytes(byteCount uint64) { l.space.persistentBytes.Store(byteCount) }
+
+func (l *Log) getExcessBytes() uint64 {
+	return subtractOrZero(uint64(l.segments.totalBytes.Load()), workingSegmentCount*uint64(l.options.SegmentSize))
+}

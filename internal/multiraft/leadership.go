@@ -65,6 +65,7 @@ type follower struct {
 	lastAppendTick   int
 	lastMatch        uint64 // progress.Match as of updateGroupProgress.
 	streamingEndTick int
+	lag              lagTrend
 	backfillCount    int    // Appends queued in the backfiller.
 	backfillIndex    uint64 // The last entry of those appends.
 }

@@ -14,11 +14,16 @@ import (
 // also keeps the entries that follow it, for the importer to catch up with.
 const exportTimeout = 10 * time.Second
 
+// exportTimeoutWhenThrottling applies while uploads wait for the segments that an export keeps. The importer can resume its copy.
+const exportTimeoutWhenThrottling = 500 * time.Millisecond
+
 // exportSession is a point-in-time view of a table that one follower is copying.
 type exportSession struct {
 	group        GroupID
 	appliedIndex uint64
-	lastUsed     time.Time // Guarded by exportRegistry.mutex.
+	// exportRegistry.mutex guards these.
+	lastUsed     time.Time
+	requestCount int // In progress.
 
 	// requests is no lock, because a request can wait for the network, and waiting for a mutex stops virtual time in tests.
 	requests sync.WaitGroup
@@ -42,7 +47,7 @@ func (e *exportRegistry) addExport(session *exportSession) uint64 {
 	return id
 }
 
-// beginRequest returns the session with id, or nil, and restarts its timeout. The caller must call requests.Done.
+// beginRequest returns the session with id, or nil, and restarts its timeout. The caller must call endRequest.
 func (e *exportRegistry) beginRequest(id uint64) *exportSession {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
@@ -50,8 +55,17 @@ func (e *exportRegistry) beginRequest(id uint64) *exportSession {
 	if session != nil {
 		session.lastUsed = time.Now()
 		session.requests.Add(1)
+		session.requestCount++
 	}
 	return session
+}
+
+func (e *exportRegistry) endRequest(session *exportSession) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	session.lastUsed = time.Now()
+	session.requestCount--
+	session.requests.Done()
 }
 
 // getOldestIndex returns the lowest applied index among the exports of group, or math.MaxUint64.
@@ -88,23 +102,26 @@ func (e *exportRegistry) closeIf(matches func(*exportSession) bool) {
 	}
 }
 
-func (e *exportRegistry) hasExpired() bool {
+func (e *exportRegistry) hasExpired(isExpired func(*exportSession) bool) bool {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for _, session := range e.sessions {
-		if session.isExpired() {
+		if isExpired(session) {
 			return true
 		}
 	}
 	return false
 }
 
-func (s *exportSession) isExpired() bool { return time.Since(s.lastUsed) > exportTimeout }
-
 // expireExports does not block.
 func (h *Host) expireExports() {
-	if h.exports.hasExpired() {
-		h.workers.start(func() { h.exports.closeIf((*exportSession).isExpired) })
+	isThrottling := h.options.Log.GetSpace().IsThrottling()
+	isExpired := func(s *exportSession) bool {
+		idleTime := time.Since(s.lastUsed)
+		return idleTime > exportTimeout || (isThrottling && s.requestCount == 0 && idleTime > exportTimeoutWhenThrottling)
+	}
+	if h.exports.hasExpired(isExpired) {
+		h.workers.start(func() { h.exports.closeIf(isExpired) })
 	}
 }
 
@@ -145,7 +162,7 @@ func (h *Host) readExport(payload []byte) ([]byte, error) {
 	input := decoder{remaining: payload}
 	id := input.readUvarint()
 	if session := h.exports.beginRequest(id); session != nil {
-		defer session.requests.Done()
+		defer h.exports.endRequest(session)
 		return session.export.Serve(input.remaining)
 	}
 	return nil, fmt.Errorf("export %d has expired", id)

@@ -4,6 +4,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
+	"github.com/epochstore/epochstore/internal/topology"
 )
 
 const (
@@ -35,10 +36,16 @@ func (g *Group) IsLogThrottling() bool {
 	return g.host.options.Log.GetSpace().IsThrottling() || g.isFollowerThrottling.Load()
 }
 
+// needsSpaceOf reports whether a new entry takes space on node. An excluded voter that receives no entries gains nothing from a refusal.
+func (r *replica) needsSpaceOf(node topology.NodeID) bool {
+	peer := r.leader.getFollower(node)
+	return r.isActive(node) && r.applied.membership.isVoter(node) && (!peer.gate.isExcluded || r.loop.tick < peer.streamingEndTick)
+}
+
 func (r *replica) publishFollowerSpace() {
 	var isFillingDisk, isThrottling bool
 	for node, peer := range r.leader.followers {
-		if r.isActive(node) && r.applied.membership.isVoter(node) {
+		if r.needsSpaceOf(node) {
 			isFillingDisk, isThrottling = isFillingDisk || peer.isFillingDisk, isThrottling || peer.isThrottling
 		}
 	}
@@ -49,7 +56,7 @@ func (r *replica) publishFollowerSpace() {
 // findFollowerShortage never refuses deletes, which a quorum can commit without the follower.
 func (r *replica) findFollowerShortage() (shortage segmentlog.Shortage) {
 	for node, peer := range r.leader.followers {
-		if r.isActive(node) && r.applied.membership.isVoter(node) {
+		if r.needsSpaceOf(node) {
 			shortage = max(shortage, min(peer.shortage, segmentlog.ShortageNoEdits))
 		}
 	}

@@ -15,6 +15,8 @@ const (
 	spaceInterval, spaceIntervalWhenLow = time.Second, 250 * time.Millisecond
 	// stallTimeout is the time after which garbage that has not shrunk counts as persistent.
 	stallTimeout = time.Minute
+	// reportDelay covers the time until the reports of the disks show the space of garbage that has been freed.
+	reportDelay = 3 * time.Second
 	// maxMeasuredPackCount bounds the dropped packs of one shard that count as garbage.
 	maxMeasuredPackCount = 256
 )
@@ -30,6 +32,7 @@ type spaceState struct {
 type spaceMonitor struct {
 	*Service
 	logStall, packStall stallDetector
+	urgentAt time.Time // When the reports last made freeing urgent.
 }
 
 func (m *spaceMonitor) monitorSpace(ctx context.Context) {
@@ -48,8 +51,11 @@ func (m *spaceMonitor) monitorSpace(ctx context.Context) {
 func (m *spaceMonitor) updateSpaceState() {
 	packs, log := m.options.Packs, m.options.Log
 	cluster, toleratedBytes := packs.GetClusterSpace(), uint64(m.getPackSize())
+	if cluster.IsFreeingUrgent(toleratedBytes) {
+		m.urgentAt = time.Now()
+	}
 	state := &spaceState{
-		cluster: cluster, isFreeingUrgent: cluster.IsFreeingUrgent(toleratedBytes), isThrottling: cluster.IsThrottling(toleratedBytes), arePackDisksFull: packs.IsFull(),
+		cluster: cluster, isFreeingUrgent: time.Since(m.urgentAt) < reportDelay, isThrottling: cluster.IsThrottling(toleratedBytes), arePackDisksFull: packs.IsFull(),
 	}
 	m.space.Store(state)
 

@@ -92,6 +92,9 @@ func (c *Compactor) Step(ctx context.Context) error {
 }
 
 func (c *Compactor) stepLocked(ctx context.Context) error {
+	if err := c.removeEmptied(); err != nil {
+		return err
+	}
 	if len(c.emptied) == 0 {
 		if err := c.emptySegments(ctx); err != nil {
 			return err

@@ -77,7 +77,7 @@ func describeShortage(shortage segmentlog.Shortage) string {
 	case segmentlog.ShortageNoUploads:
 		return "all uploads"
 	case segmentlog.ShortageNoEdits:
-		return "uploads and edits"
+		return "uploads, edits and deletes that remove nothing"
 	case segmentlog.ShortageNoWrites:
 		return "all writes"
 	}

@@ -55,8 +55,12 @@ func (g *Gateway) commitWrite(ctx context.Context, bucket Bucket, write *pending
 	if err := g.awaitImportForWrite(ctx, bucket, write); err != nil {
 		return WriteResult{}, err
 	}
+	timeout := spaceTimeout
+	if body != nil && body.size > object.MaxSmallBodySize {
+		timeout = overloadTimeout
+	}
 	// The wait holds no slot of the request queue, which deletes need.
-	err = retryWhileSpaceIsPending(ctx, spaceTimeout, func() (err error) {
+	err = retryWhileSpaceIsPending(ctx, timeout, func() (err error) {
 		result, err = g.admitAndSendWrite(ctx, bucket, write, body)
 		return err
 	})

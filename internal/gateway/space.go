@@ -11,7 +11,7 @@ import (
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
 )
 
-// spaceTimeout is how long a write waits for space that is being freed.
+// spaceTimeout is how long a small write waits for space that is being freed.
 const spaceTimeout = 3 * time.Second
 
 // retryWhileSpaceIsPending repeats write for up to timeout.

@@ -94,7 +94,7 @@ var definitions = []definition{
 	{LostBodies, Critical, 5 * time.Minute, "Cluster {site} has corrupt bodies without a copy",
 		`Run "epochstore verify --bodies" to name the objects, and upload them again or delete them.`},
 	{DiskFull, Critical, 0, "A log disk at site {site} is full",
-		"Delete objects, enlarge the disk or add nodes."},
+		"Delete objects, in a versioned bucket by version ID, enlarge the disk or add nodes."},
 	{PacksWithoutRedundancy, Critical, 15 * time.Minute, "Packs of cluster {site} have no redundancy left",
 		"Start the stopped nodes and replace the failed disks. Stop no other node of the cluster."},
 	{LinkDown, Warning, time.Minute, "The link between the clusters is down",

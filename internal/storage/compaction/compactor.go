@@ -79,6 +79,14 @@ func (c *Compactor) GetCounts() (cycleCount, removedCount uint64) {
 	return c.cycleCount.Load(), c.removedCount.Load()
 }
 
+// GetPollInterval returns PollInterval, or less while uploads may be waiting for the removal of segments.
+func (c *Compactor) GetPollInterval() time.Duration {
+	if space := c.log.GetSpace(); space.GarbageBytes > space.GetFreeBytes() {
+		return PollInterval / 4
+	}
+	return PollInterval
+}
+
 // GetKeptBytes returns the size of the segments that the last cycle could not empty or found not worth it.
 func (c *Compactor) GetKeptBytes() uint64 { return c.keptBytes.Load() }
 

@@ -22,7 +22,7 @@ const (
 // runCompaction lists the bodies of an earlier release, and then compacts the log until ctx ends.
 func (s *Store) runCompaction(ctx context.Context) {
 	ctx = scheduler.WithClass(ctx, scheduler.ClassIngest)
-	for wait.Sleep(ctx, compaction.PollInterval) == nil {
+	for wait.Sleep(ctx, s.compactor.GetPollInterval()) == nil {
 		if err := s.stepCompaction(ctx); err != nil && ctx.Err() == nil {
 			s.options.Logger.Error("log compaction failed", "error", err)
 		}

@@ -1,0 +1,14 @@
+# limits-03: deletes that free nothing use up the reserve
+
+- Class: HANG
+- State: fixed
+- Found by: an independent test of limits
+- Test: `TestOnlyDeletesThatRemoveSomethingMayUseTheEndOfTheReserve` (test/simulation)
+- Cost: edits stop one segment and the size of the index earlier. Below that level, each delete costs its leader a lookup
+
+On full disks, 40,000 delete markers took the nodes to the floor. No removal worked any more, and idle writes then used the rest.
+
+**Cause.** Every delete was admitted down to the floor, where compaction has no budget. Rewrites of packs stopped at half of the reserve, above the level of edits. A full node also checkpointed every two seconds, and each checkpoint takes space.
+
+**Fix.** At the level that refuses edits, the leader looks up what a delete would remove, and refuses a marker, a missing key or a missing version. That level now leaves room to compact the index, and rewrites may go below it.
+A full node checkpoints early only to release a segment or after 16 KiB of entries. See [the order of the reserve](space-admission.md).

@@ -1,0 +1,17 @@
+# limits-08: a burst of uploads destroys the held copies of a nearly empty store
+
+- Class: LOSS
+- State: fixed
+- Found by: an independent test of limits
+- Test: `TestBurstOfOverwritesGetsNo507AndEvictsNoHeldCopy`, `TestLowSpaceKeepsHeldCopiesThatCannotRelieveIt` (test/simulation)
+- Cost: uploads wait near a full disk. An eviction starts only after 15 s of a full disk, during which uploads get `SlowDown`. Nothing is throttled with ample space
+
+128 clients overwrote 100 keys on disks that were 2% full of live data. Up to 56% of the uploads got 507, and `drain undo` then lacked 16 of 200 photos.
+
+**Cause.** Nothing slowed uploads before garbage reached the reserve, and the evictor took any refusal for a full cluster. It also evicted when that could free nothing (K-1).
+
+**Fix.** [Garbage throttles uploads](space-admission.md). An eviction needs full disks, no garbage, and enough held bytes to cover the deficit. The eviction from nearly full disks is gone.
+
+**What failed.** With large bodies, a 507 still came between the deletion of the last dropped pack and the next measurement of its disks. Freeing now stays urgent for 3 s after the last report of garbage.
+
+Five tests evicted copies of a few bytes from disks that lacked 100 MiB or more, or while uploads still fitted. They now use a shortage that the copies can end, and the test above asserts that the old conditions evict nothing.

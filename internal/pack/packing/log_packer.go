@@ -44,7 +44,7 @@ func (p *logPacker) packAgedBodies(ctx context.Context) error {
 	}
 	round := packingRound{endPosition: p.agedPosition.Load(), minCost: p.getPackSize() / minPackDivisor}
 	switch {
-	case p.Group.IsLogThrottling() && !p.schedule.hasFailed:
+	case p.Group.IsLogThrottling():
 		round.minCost = 0 // Uploads wait, and one body keeps its whole segment.
 	case p.schedule.isFlushDue():
 		if !p.waitingSince.IsZero() && time.Since(p.waitingSince) >= maxWaitFactor*p.options.PackAge {

@@ -13,7 +13,6 @@ type roundSchedule struct {
 
 	lastStart         time.Time
 	lastRemainingCost int64
-	hasFailed         bool // Of the last round.
 }
 
 func (s *roundSchedule) isFlushDue() bool { return time.Until(s.flushAt) <= 0 }
@@ -30,5 +29,5 @@ func (s *roundSchedule) recordRound(start time.Time, round *packingRound, err er
 		fillSeconds := start.Sub(s.lastStart).Seconds() * float64(s.packSize-round.remainingCost) / float64(addedCost)
 		s.packAt = start.Add(time.Duration(min(fillSeconds, s.flushAt.Sub(start).Seconds()) * float64(time.Second)))
 	}
-	s.lastStart, s.lastRemainingCost, s.hasFailed = start, round.remainingCost, err != nil
+	s.lastStart, s.lastRemainingCost = start, round.remainingCost
 }

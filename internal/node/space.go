@@ -6,7 +6,6 @@ import (
 
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/pack/disk"
-	"github.com/epochstore/epochstore/internal/topology"
 )
 
 // controlYieldDuration is how long after a failed write of the control configuration the node does not lead the control group.
@@ -34,18 +33,18 @@ func (n *Node) getDiskUsage() controlrpc.DiskUsage {
 // isSpaceLow reports whether the cluster's pack disks or this node's log disk will soon refuse uploads, or do already.
 func (n *Node) isSpaceLow() bool { return n.packs.IsNearlyFull() || n.log.GetSpace().IsLow() }
 
-// newLogDiskFinder returns a function that finds the pack disk in service on the file system of the log, or returns zero. It needs no I/O.
-func (n *Node) newLogDiskFinder() (func() topology.DiskID, error) {
+// newLogDiskFinder returns a function that finds the pack disk in service on the file system of the log, or returns the zero Status. It needs no I/O.
+func (n *Node) newLogDiskFinder() (func() disk.Status, error) {
 	info, err := n.options.FS.Stat(n.options.FS.PathJoin(n.directory, LogDirectory))
 	if err != nil {
 		return nil, fmt.Errorf("find the device of the log: %w", err)
 	}
-	return func() topology.DiskID {
+	return func() disk.Status {
 		for _, status := range n.disks.ListStatuses() {
 			if status.DeviceID == info.DeviceID() && (status.State.IsWritable() || status.State == disk.StateFull) {
-				return status.ID
+				return status
 			}
 		}
-		return 0
+		return disk.Status{}
 	}, nil
 }

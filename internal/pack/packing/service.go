@@ -17,6 +17,7 @@ import (
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/maintenance"
 	"github.com/epochstore/epochstore/internal/multiraft"
+	"github.com/epochstore/epochstore/internal/pack/disk"
 	"github.com/epochstore/epochstore/internal/pack/packstore"
 	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
@@ -47,8 +48,8 @@ type Options struct {
 	Now              func() time.Time // The wall clock.
 	// GetCompactedBytes returns the size of the segments that only packing can free.
 	GetCompactedBytes func() uint64
-	// FindLogDisk returns the pack disk on the file system of the log, or zero.
-	FindLogDisk func() topology.DiskID
+	// FindLogDisk returns the pack disk on the file system of the log, or the zero Status.
+	FindLogDisk func() disk.Status
 	// PackAge replaces DefaultPackAge. The intervals of packing and reclaiming are derived from it.
 	PackAge time.Duration
 	Logger  *slog.Logger

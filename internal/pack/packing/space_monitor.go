@@ -25,6 +25,7 @@ const (
 type spaceState struct {
 	cluster                       packstore.ClusterSpace
 	isFreeingUrgent, isThrottling bool
+	isSharedLogShrinking          bool
 	arePackDisksFull              bool
 }
 
@@ -32,7 +33,8 @@ type spaceState struct {
 type spaceMonitor struct {
 	*Service
 	logStall, packStall stallDetector
-	urgentAt time.Time // When the reports last made freeing urgent.
+	// When the reports last made freeing urgent, and last showed a throttling log on the file system of a pack disk.
+	urgentAt, logThrottlingAt time.Time
 }
 
 func (m *spaceMonitor) monitorSpace(ctx context.Context) {
@@ -54,14 +56,18 @@ func (m *spaceMonitor) updateSpaceState() {
 	if cluster.IsFreeingUrgent(toleratedBytes) {
 		m.urgentAt = time.Now()
 	}
+	if cluster.HasThrottlingSharedLog() {
+		m.logThrottlingAt = time.Now()
+	}
 	state := &spaceState{
-		cluster: cluster, isFreeingUrgent: time.Since(m.urgentAt) < reportDelay, isThrottling: cluster.IsThrottling(toleratedBytes), arePackDisksFull: packs.IsFull(),
+		isSharedLogShrinking: time.Since(m.logThrottlingAt) < reportDelay,
+		cluster:              cluster, isFreeingUrgent: time.Since(m.urgentAt) < reportDelay, isThrottling: cluster.IsThrottling(toleratedBytes), arePackDisksFull: packs.IsFull(),
 	}
 	m.space.Store(state)
 
-	space := log.GetSpace()
+	space, logDisk := log.GetSpace(), m.options.FindLogDisk()
 	report := packstore.SpaceReport{
-		LogDisk: m.options.FindLogDisk(), LogDeficitBytes: space.GetDeficitBytes(), CanPack: packs.CanWriteFullStrength() || packs.CanPackIntoReserve(),
+		LogDisk: logDisk.ID, LogDeficitBytes: space.GetDeficitBytes(), CanPack: packs.CanWriteFullStrength() || packs.CanPackIntoReserve(),
 	}
 	persistentBytes := m.logStall.findStalledBytes(space.ExcessBytes, toleratedBytes, space.IsThrottling())
 	if !report.CanPack {
@@ -80,11 +86,12 @@ func (m *spaceMonitor) updateSpaceState() {
 		}
 	}
 	report.GarbageBytes = garbageBytes - m.packStall.findStalledBytes(garbageBytes, toleratedBytes/smallPackDivisor, state.isFreeingUrgent)
+	var packReserveBytes uint64
 	if report.LogDisk != 0 {
-		if report.PackingBytes = space.GetPackingBudget(); log.IsFillingDisk() && space.IsLow() {
-			report.GarbageBytes += log.GetSpace().GarbageBytes / 2 // A byte of packs counts as two on the disks.
-		}
+		report.PackingBytes, report.IsLogThrottling = space.GetPackingBudget(), log.GetSpace().IsThrottling()
+		packReserveBytes = min(space.GetFreeBytes()-min(space.GetFreeBytes(), logDisk.AvailableBytes), space.TotalBytes/20)
 	}
+	log.SetPackReserveBytes(packReserveBytes)
 	packs.SetSpaceReport(report)
 }
 
@@ -143,13 +150,13 @@ func (s *Service) ShouldDelayUpload(group *multiraft.Group, lacksSpace bool) boo
 func (s *Service) ShouldDelayPack(lacksSpace bool) bool {
 	state := s.space.Load()
 	// A report that is older than the refusal may also lack the garbage that caused it.
-	return state.isThrottling || (lacksSpace && (!state.arePackDisksFull || state.isFreeingUrgent || state.cluster.CanEvictionFreePacks()))
+	return state.isThrottling || (lacksSpace && (!state.arePackDisksFull || state.isFreeingUrgent || state.isSharedLogShrinking || state.cluster.CanEvictionFreePacks()))
 }
 
 // NeedsEviction reports whether the disks of the shard of group are full without garbage, and deleting held copies can change that.
 func (s *Service) NeedsEviction(group *multiraft.Group) bool {
 	state := s.space.Load()
-	if state.isFreeingUrgent || group.IsLogThrottling() {
+	if state.isFreeingUrgent || state.isSharedLogShrinking || group.IsLogThrottling() {
 		return false
 	}
 	return (state.arePackDisksFull && state.cluster.CanEvictionFreePacks()) ||

@@ -16,14 +16,15 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *SpaceReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint64(o, z.GarbageBytes)
 	o = msgp.AppendUint64(o, z.HeldBytes)
 	o = msgp.AppendUint64(o, z.HeldCopyCount)
 	o = msgp.AppendUint64(o, uint64(z.LogDisk))
 	o = msgp.AppendUint64(o, z.PackingBytes)
 	o = msgp.AppendUint64(o, z.LogDeficitBytes)
+	o = msgp.AppendBool(o, z.IsLogThrottling)
 	o = msgp.AppendBool(o, z.CanPack)
 	return
 }
@@ -89,6 +90,14 @@ func (z *SpaceReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsLogThrottling, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsLogThrottling")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		z.CanPack, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "CanPack")
@@ -111,7 +120,7 @@ func (z *SpaceReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SpaceReport) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -145,6 +145,7 @@ type SpaceReport struct {
 	LogDisk         topology.DiskID
 	PackingBytes    uint64
 	LogDeficitBytes uint64 // The part of the log's reserve that is in use.
+	IsLogThrottling bool   // Set only with LogDisk.
 	CanPack         bool
 }
 

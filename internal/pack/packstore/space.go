@@ -22,10 +22,10 @@ type ClusterSpace struct {
 	// freeBytes is the space above the reserves that packs can use. marginBytes is the sum of segmentlog.GetMarginBytes.
 	freeBytes, marginBytes uint64
 	// deficitBytes is what each node must free until enough of them have room for a pack.
-	deficitBytes, nodeCount                uint64
-	garbageBytes, heldBytes, heldCopyCount uint64
-	hasFullSharedLog                       bool
-	reports                                map[topology.NodeID]*SpaceReport
+	deficitBytes, nodeCount                  uint64
+	garbageBytes, heldBytes, heldCopyCount   uint64
+	hasFullSharedLog, hasThrottlingSharedLog bool
+	reports                                  map[topology.NodeID]*SpaceReport
 }
 
 // GetClusterSpace needs no I/O.
@@ -40,6 +40,7 @@ func (s *Store) GetClusterSpace() ClusterSpace {
 		space.reports[node.id], space.nodeCount = report, space.nodeCount+1
 		space.garbageBytes, space.heldBytes, space.heldCopyCount = space.garbageBytes+report.GarbageBytes, space.heldBytes+report.HeldBytes, space.heldCopyCount+report.HeldCopyCount
 		space.hasFullSharedLog = space.hasFullSharedLog || (report.LogDisk != 0 && report.LogDeficitBytes > 0)
+		space.hasThrottlingSharedLog = space.hasThrottlingSharedLog || report.IsLogThrottling
 		var diskDeficits []uint64
 		for _, d := range node.report.Disks {
 			if !d.IsRetiring && !node.isLeaving {
@@ -75,6 +76,9 @@ func (c *ClusterSpace) IsFreeingUrgent(toleratedBytes uint64) bool {
 func (c *ClusterSpace) IsThrottling(toleratedBytes uint64) bool {
 	return c.freeBytes < c.marginBytes && c.garbageBytes > toleratedBytes+c.freeBytes
 }
+
+// HasThrottlingSharedLog reports whether the garbage of a log takes the space of a pack disk.
+func (c *ClusterSpace) HasThrottlingSharedLog() bool { return c.hasThrottlingSharedLog }
 
 // CanEvictionFreePacks reports whether deleting every held copy could give full pack disks room.
 func (c *ClusterSpace) CanEvictionFreePacks() bool {

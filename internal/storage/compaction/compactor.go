@@ -81,7 +81,7 @@ func (c *Compactor) GetCounts() (cycleCount, removedCount uint64) {
 
 // GetPollInterval returns PollInterval, or less while uploads may be waiting for the removal of segments.
 func (c *Compactor) GetPollInterval() time.Duration {
-	if space := c.log.GetSpace(); space.GarbageBytes > space.GetFreeBytes() {
+	if space := c.log.GetSpace(); space.GarbageBytes > space.GetFreeBytes() || space.IsThrottling() {
 		return PollInterval / 4
 	}
 	return PollInterval

@@ -12,7 +12,7 @@ func GetMarginBytes(totalBytes uint64) uint64 { return min(totalBytes/4, maxMarg
 
 // IsThrottling reports whether uploads must wait until garbage has been freed. The rest of the free space is left to drains and to that work.
 func (s Space) IsThrottling() bool {
-	freeBytes := s.GetFreeBytes()
+	freeBytes := subtractOrZero(s.GetFreeBytes(), s.packReserveBytes)
 	return freeBytes < GetMarginBytes(s.TotalBytes) && s.GarbageBytes > 2*freeBytes
 }
 
@@ -29,6 +29,9 @@ func (s Space) GetPackingBudget() uint64 {
 
 // SetPersistentBytes states how much of the log neither packing nor compaction will free. The rest of Space.ExcessBytes is garbage.
 func (l *Log) SetPersistentBytes(byteCount uint64) { l.space.persistentBytes.Store(byteCount) }
+
+// SetPackReserveBytes states how much earlier than the log the packs on its file system are refused. Garbage must not take that space.
+func (l *Log) SetPackReserveBytes(byteCount uint64) { l.space.packReserveBytes.Store(byteCount) }
 
 func (l *Log) getExcessBytes() uint64 {
 	return subtractOrZero(uint64(l.segments.totalBytes.Load()), workingSegmentCount*uint64(l.options.SegmentSize))

@@ -41,6 +41,7 @@ type Space struct {
 	UnflushedBytes uint64
 	// ExcessBytes is the size of the log beyond workingSegmentCount. GarbageBytes is the part of it that packing or compaction will free.
 	ExcessBytes, GarbageBytes uint64
+	packReserveBytes          uint64
 	segmentSize               uint64
 }
 

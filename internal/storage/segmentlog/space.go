@@ -40,6 +40,7 @@ type spaceSample struct {
 type spaceMonitor struct {
 	sample            atomic.Pointer[spaceSample]
 	indexBytes        atomic.Uint64
+	packReserveBytes  atomic.Uint64
 	persistentBytes   atomic.Uint64
 	getUnflushedBytes atomic.Pointer[func() uint64]
 
@@ -56,14 +57,15 @@ func (l *Log) GetSpace() Space {
 	appendedBytes := uint64(l.pendingBytes.Load()) + l.writtenBytes.Load() - sample.writtenBytes
 	excessBytes := l.getExcessBytes()
 	return Space{
-		ExcessBytes:    excessBytes,
-		GarbageBytes:   subtractOrZero(excessBytes, l.space.persistentBytes.Load()),
-		AvailableBytes: subtractOrZero(sample.availableBytes, appendedBytes),
-		TotalBytes:     sample.totalBytes,
-		ReserveBytes:   sample.reserveBytes,
-		IndexBytes:     l.space.indexBytes.Load(),
-		UnflushedBytes: (*l.space.getUnflushedBytes.Load())(),
-		segmentSize:    uint64(l.options.SegmentSize),
+		ExcessBytes:      excessBytes,
+		GarbageBytes:     subtractOrZero(excessBytes, l.space.persistentBytes.Load()),
+		AvailableBytes:   subtractOrZero(sample.availableBytes, appendedBytes),
+		TotalBytes:       sample.totalBytes,
+		ReserveBytes:     sample.reserveBytes,
+		IndexBytes:       l.space.indexBytes.Load(),
+		UnflushedBytes:   (*l.space.getUnflushedBytes.Load())(),
+		packReserveBytes: l.space.packReserveBytes.Load(),
+		segmentSize:      uint64(l.options.SegmentSize),
 	}
 }
 

@@ -23,3 +23,4 @@ A used byte is either **garbage**, which work in progress will free, or persiste
 | No margin: throttle whenever garbage exceeds free space | Rejected on paper. Deleting half of a large cluster would stop its uploads for hours |
 | Waiting at the leader | Rejected on paper. A waiting upload would hold a slot of its gateway, which deletes need |
 | Counting a log's garbage as garbage of the pack disk on its file system | Built and removed. It throttled uploads while the log itself saw no urgency, so a three-node cluster waited for the stall timeout. The log now counts its free space above the packs' reserve instead |
+| Counting unpacked bodies as garbage on three nodes with one file system each | Built and removed. Packing frees nothing there, and uploads of live data waited about 6 s for it |

@@ -33,7 +33,7 @@ func (n *Node) getDiskUsage() controlrpc.DiskUsage {
 // isSpaceLow reports whether the cluster's pack disks or this node's log disk will soon refuse uploads, or do already.
 func (n *Node) isSpaceLow() bool { return n.packs.IsNearlyFull() || n.log.GetSpace().IsLow() }
 
-// newLogDiskFinder returns a function that finds the pack disk in service on the file system of the log, or returns the zero Status. It needs no I/O.
+// newLogDiskFinder returns a function that finds the pack disk in service on the file system of the log, or returns the zero Status. It does not access a pack disk.
 func (n *Node) newLogDiskFinder() (func() disk.Status, error) {
 	info, err := n.options.FS.Stat(n.options.FS.PathJoin(n.directory, LogDirectory))
 	if err != nil {
@@ -41,7 +41,9 @@ func (n *Node) newLogDiskFinder() (func() disk.Status, error) {
 	}
 	return func() disk.Status {
 		for _, status := range n.disks.ListStatuses() {
-			if status.DeviceID == info.DeviceID() && (status.State.IsWritable() || status.State == disk.StateFull) {
+			// Directories with their own quotas have one device and different sizes.
+			isShared := status.DeviceID == info.DeviceID() && status.TotalBytes == n.log.GetSpace().TotalBytes
+			if isShared && (status.State.IsWritable() || status.State == disk.StateFull) {
 				return status
 			}
 		}

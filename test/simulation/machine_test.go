@@ -66,7 +66,7 @@ type logSpaceFS struct {
 
 func (f logSpaceFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	if byteCount := f.machine.logAvailableBytes.Load(); byteCount > 0 && strings.HasSuffix(path, node.LogDirectory) {
-		return vfs.DiskUsage{TotalBytes: diskBytes, AvailBytes: byteCount}, nil
+		return vfs.DiskUsage{TotalBytes: diskBytes + 1, AvailBytes: byteCount}, nil // The size distinguishes the disks.
 	}
 	return f.FS.GetDiskUsage(path)
 }

@@ -44,7 +44,7 @@ func (p *logPacker) packAgedBodies(ctx context.Context) error {
 	}
 	round := packingRound{endPosition: p.agedPosition.Load(), minCost: p.getPackSize() / minPackDivisor}
 	switch {
-	case p.Group.IsLogThrottling():
+	case p.Group.IsLogThrottling() && p.canPackingFreeLog():
 		round.minCost = 0 // Uploads wait, and one body keeps its whole segment.
 	case p.schedule.isFlushDue():
 		if !p.waitingSince.IsZero() && time.Since(p.waitingSince) >= maxWaitFactor*p.options.PackAge {
@@ -94,5 +94,10 @@ func (p *logPacker) runRound(ctx context.Context, round *packingRound) (err erro
 
 // mayPackIntoReserve reports whether packing would free more than it takes on file systems that have both a log and packs.
 func (w *worker) mayPackIntoReserve() bool {
-	return w.Group.IsLogFillingDisk() && w.options.Packs.CanPackIntoReserve()
+	return w.Group.IsLogFillingDisk() && w.options.Packs.CanPackIntoReserve(w.getPackSize())
+}
+
+// canPackingFreeLog reports whether packing frees space on the disk of this node's log. Three copies in packs on the same file system free none.
+func (s *Service) canPackingFreeLog() bool {
+	return s.options.Packs.CanPackIntoReserve(s.getPackSize()) || (s.options.FindLogDisk().ID == 0 && s.options.Packs.CanWriteFullStrength())
 }

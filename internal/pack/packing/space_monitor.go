@@ -67,7 +67,7 @@ func (m *spaceMonitor) updateSpaceState() {
 
 	space, logDisk := log.GetSpace(), m.options.FindLogDisk()
 	report := packstore.SpaceReport{
-		LogDisk: logDisk.ID, LogDeficitBytes: space.GetDeficitBytes(), CanPack: packs.CanWriteFullStrength() || packs.CanPackIntoReserve(),
+		LogDisk: logDisk.ID, LogDeficitBytes: space.GetDeficitBytes(), CanPack: m.canPackingFreeLog(),
 	}
 	persistentBytes := m.logStall.findStalledBytes(space.ExcessBytes, toleratedBytes, space.IsThrottling())
 	if !report.CanPack {

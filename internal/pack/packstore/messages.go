@@ -146,7 +146,7 @@ type SpaceReport struct {
 	PackingBytes    uint64
 	LogDeficitBytes uint64 // The part of the log's reserve that is in use.
 	IsLogThrottling bool   // Set only with LogDisk.
-	CanPack         bool
+	CanPack         bool   // Packing would free space on the disk of the log.
 }
 
 type diskReport struct {

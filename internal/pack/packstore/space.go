@@ -102,10 +102,10 @@ func (c *ClusterSpace) getNodeShare(byteCount uint64) uint64 {
 }
 
 // CanPackIntoReserve reports whether WriteShared with Replicas.MayUseReserve would store fewer bytes than it frees in the logs.
-func (s *Store) CanPackIntoReserve() bool {
+func (s *Store) CanPackIntoReserve(packSize int64) bool {
 	view := s.GetView()
 	view.addPackingBudgets()
-	chosen, _ := chooseCode(view.listCandidates((*nodeView).isWritable), maxFragmentCount)
+	chosen, _ := chooseCode(view.listCandidates((*nodeView).isWritable), view.getMaxDataCount(packSize))
 	return chosen.isCheaperThan(replicationCode)
 }
 

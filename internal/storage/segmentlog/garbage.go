@@ -10,9 +10,12 @@ const (
 // GetMarginBytes returns the free space, above the reserve of a file system of totalBytes, below which garbage throttles uploads.
 func GetMarginBytes(totalBytes uint64) uint64 { return min(totalBytes/4, maxMarginBytes) }
 
+// getUploadBytes returns the space until the log, or the packs on its file system, refuse uploads.
+func (s Space) getUploadBytes() uint64 { return subtractOrZero(s.GetFreeBytes(), s.packReserveBytes) }
+
 // IsThrottling reports whether uploads must wait until garbage has been freed. The rest of the free space is left to drains and to that work.
 func (s Space) IsThrottling() bool {
-	freeBytes := subtractOrZero(s.GetFreeBytes(), s.packReserveBytes)
+	freeBytes := s.getUploadBytes()
 	return freeBytes < GetMarginBytes(s.TotalBytes) && s.GarbageBytes > 2*freeBytes
 }
 

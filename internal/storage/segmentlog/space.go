@@ -75,7 +75,7 @@ func (l *Log) IsFull() bool { return l.GetSpace().GetShortage() != ShortageNone 
 
 // IsFillingDisk reports whether the log is larger than the free space of its disk.
 func (l *Log) IsFillingDisk() bool {
-	return l.GetSpace().GetFreeBytes() < uint64(l.segments.totalBytes.Load())
+	return l.GetSpace().getUploadBytes() < uint64(l.segments.totalBytes.Load())
 }
 
 // SetIndexBytes sets Space.IndexBytes.

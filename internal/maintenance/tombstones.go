@@ -2,11 +2,11 @@ package maintenance
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/shard"
 )
@@ -27,9 +27,9 @@ func (w *worker) collectTombstones(ctx context.Context) error {
 	if err != nil || stable.Epoch < w.Shard.GetEpoch() { // A drain is the better use of the CPU.
 		return err
 	}
-	// Every tombstone through stable has been applied. If the catalog is older than one of them, it may lack the import that needs it.
 	configuration := w.options.GetConfiguration()
-	if configuration.ClusterVersion >= release.VersionSettledKeys && configuration.CatalogRevision < w.Shard.GetRevision() {
+	command, err := w.planCollection(configuration, stable, w.options.Now().UnixMilli(), tombstonesPerCommand)
+	if errors.Is(err, ErrCatalogBehind) {
 		return nil
 	}
 	if err := w.storeStableVersion(ctx, stable, configuration); err != nil {
@@ -39,10 +39,7 @@ func (w *worker) collectTombstones(ctx context.Context) error {
 		return nil
 	}
 	for {
-		command := &shard.CollectTombstones{
-			Stable: stable, Time: w.options.Now().UnixMilli(), Limit: tombstonesPerCommand, ClusterVersion: w.options.GetConfiguration().ClusterVersion,
-		}
-		command.ImportingBuckets, command.ImportRevision = configuration.ListImportingBuckets(), configuration.ImportRevision
+		command.Time = w.options.Now().UnixMilli()
 		if found, err := w.Shard.HasCollectableTombstones(command); err != nil || !found {
 			return err
 		}
@@ -83,9 +80,7 @@ func (w *worker) storeStableVersion(ctx context.Context, stable object.Version, 
 	}
 	for _, cluster := range configuration.Clusters {
 		if cluster.GetShardIncarnation(w.ID) > 1 {
-			command := shard.NewStableVersionUpdate(stable, w.options.Now().UnixMilli(), configuration.ClusterVersion)
-			command.ImportingBuckets, command.ImportRevision = configuration.ListImportingBuckets(), configuration.ImportRevision
-			err := w.Commit(ctx, command)
+			err := w.RaiseStableVersion(ctx, configuration, stable, w.options.Now().UnixMilli())
 			w.hasStoredStable.Store(err == nil)
 			return err
 		}

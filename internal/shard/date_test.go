@@ -403,7 +403,7 @@ func TestStableVersionUpdateKeepsADateThatIsAhead(t *testing.T) {
 		k.sendWrite(Write{Operation: operation})()
 	}
 	primary := k.getPrimary()
-	primary.run(NewStableVersionUpdate(primary.published.Load().Version, k.now, release.VersionKeyUnits))
+	primary.run(&CollectTombstones{Stable: primary.published.Load().Version, Time: k.now, Limit: 1, ClusterVersion: release.VersionKeyUnits})
 	k.now += 1000
 	k.sendWrite(Write{Operation: OperationPut})()
 	if date := k.readRecord(primary).GetDate(); date.Time < k.now+1000 && !date.IsShared {

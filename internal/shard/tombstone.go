@@ -40,11 +40,6 @@ type CollectTombstones struct {
 	ImportRevision   uint64
 }
 
-// NewStableVersionUpdate returns a command that raises the stable version. It may collect one tombstone whose date is not ahead of now, in Unix milliseconds.
-func NewStableVersionUpdate(stable object.Version, now int64, clusterVersion release.ClusterVersion) *CollectTombstones {
-	return &CollectTombstones{Stable: stable, Time: now, Limit: 1, ClusterVersion: clusterVersion}
-}
-
 func (c *CollectTombstones) apply(tx *transaction) (any, error) {
 	state := &tx.state
 	state.raiseStable(c.Stable)

@@ -1,10 +1,6 @@
 package restore
 
-import (
-	"context"
-
-	"github.com/epochstore/epochstore/internal/shard"
-)
+import "context"
 
 // adoptStableVersion raises the shard's stable version to the peer's. The shard has applied the
 // deletes that the peer collected, and only that version lets it answer for them in turn.
@@ -13,5 +9,5 @@ func (r *reconciler) adoptStableVersion(ctx context.Context) (isDone bool, err e
 	if err != nil {
 		return false, err
 	}
-	return true, r.Commit(ctx, shard.NewStableVersionUpdate(collected.Deletes.Stable, r.options.Server.ReadClock().Time, r.options.GetConfiguration().ClusterVersion))
+	return true, r.RaiseStableVersion(ctx, r.options.GetConfiguration(), collected.Deletes.Stable, r.options.Server.ReadClock().Time)
 }

@@ -32,7 +32,10 @@ func newChangesCommand() *cobra.Command {
 Enable the feed with "epochstore bucket set BUCKET --feed on".
 
 The cursor after the last event goes to standard error, or to --cursor-file. It stays valid
-across failovers. After one, some events may repeat.`,
+across failovers. After one, some events may repeat.
+
+Only the program behind a pipe knows what it has applied, so it updates --cursor-file itself:
+once it has applied an event with the member "cursor", it writes that value to the file.`,
 		Example: "  epochstore changes photos --follow --cursor-file photos.cursor",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -42,7 +45,7 @@ across failovers. After one, some events may repeat.`,
 	flags.StringVar(&query.Start, "start", "", "without a cursor, start at this `position`: oldest (the default), now or inventory")
 	flags.StringVar(&query.Partition, "partition", "", "without a cursor, read only part `INDEX/COUNT` of the shards")
 	flags.StringVar(&query.Prefix, "prefix", "", "print only keys with this `prefix`")
-	cursorPath := flags.String("cursor-file", "", "continue from the cursor in this `file` if it exists, and update it after each page")
+	cursorPath := flags.String("cursor-file", "", "continue from the cursor in this `file` if it exists, and update it after each page that is not piped")
 	isFollowing := flags.BoolP("follow", "f", false, "wait for further events")
 	command.MarkFlagsMutuallyExclusive("cursor", "cursor-file")
 	setAdminRunner(command, func(command *cobra.Command, client *admin.Client, arguments []string) error {
@@ -70,19 +73,27 @@ across failovers. After one, some events may repeat.`,
 func printChanges(ctx context.Context, client *admin.Client, query admin.ChangesQuery, writer io.Writer, cursorPath string) (cursor string, err error) {
 	output := bufio.NewWriter(writer)
 	encoder := json.NewEncoder(output)
+	checkpoint, err := newCheckpoint(cursorPath, writer)
+	if err != nil {
+		return "", err
+	}
 	for {
 		response, err := client.ReadChanges(ctx, query)
 		if err != nil {
 			return cursor, fmt.Errorf("read the changes of bucket %q: %w", query.Bucket, err)
 		}
 		for index := range response.Events {
-			_ = encoder.Encode(&response.Events[index]) // Flush returns the error.
+			line := printedEvent{Event: &response.Events[index]}
+			if index == len(response.Events)-1 {
+				line.Cursor = checkpoint.delegateCursor(response.Cursor)
+			}
+			_ = encoder.Encode(line) // Flush returns the error.
 		}
 		if err := output.Flush(); err != nil {
 			return cursor, err
 		}
 		cursor = response.Cursor
-		if err := saveCursor(cursorPath, cursor); err != nil || cursor == "" || (query.Wait == 0 && !response.IsTruncated) {
+		if err := checkpoint.advanceTo(cursor); err != nil || cursor == "" || (query.Wait == 0 && !response.IsTruncated) {
 			return cursor, err
 		}
 		query.Cursor, query.Start, query.Partition = cursor, "", ""

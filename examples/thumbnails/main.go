@@ -71,7 +71,7 @@ func (s service) processPage() error {
 	cursor, err := os.ReadFile(filepath.Join(s.directory, cursorName))
 	query := "&wait=20&cursor=" + string(cursor)
 	if errors.Is(err, fs.ErrNotExist) {
-		query, err = "&start=inventory", s.updateExisting("") // An inventory does not name deleted keys.
+		query, err = "&start=inventory", nil
 	}
 	if err != nil {
 		return err
@@ -84,6 +84,8 @@ func (s service) processPage() error {
 		switch {
 		case event.Kind == "reconcile":
 			return os.RemoveAll(filepath.Join(s.directory, cursorName))
+		case event.Kind == "inventory-end": // An inventory does not name deleted keys, and the feed has those from now on.
+			err = s.updateExisting("")
 		case event.Kind == "purge":
 			err = s.updateExisting(event.Key)
 		case event.IsLatest:

@@ -52,6 +52,9 @@ func ServeFeeds(t *transport.Transport, objects *gateway.Gateway) {
 		if err != nil {
 			return nil, markFeedRefusal(err)
 		}
+		if err := objects.CheckWritable(ctx); err != nil { // The client then looks for the primary again.
+			return nil, err
+		}
 		bucket, err := objects.ResolveBucket(ctx, query.Bucket)
 		if err != nil {
 			return nil, markFeedRefusal(err)

@@ -1,0 +1,13 @@
+# connectors-07: `changes --follow` stays on the old primary
+
+- Class: WRONG
+- State: fixed
+- Found by: an independent test of 5a4f9e05
+- Test: `TestFollowerOfChangesMovesToTheNewPrimary` (test/scenario)
+- Cost: none
+
+After a switchover and a cut link, the follower printed none of the new primary's 50 uploads.
+
+**Cause.** The client looks for the primary again only after an error, and the former primary answered as a standby.
+
+**Fix.** A node refuses the operator's read of a feed unless it holds a lease.

@@ -83,8 +83,9 @@ const (
 	kindRecordDelivery    commandKind = 70
 	kindRequeueTombstones commandKind = 85
 
-	kindIndexLifetimes commandKind = 95
-	kindSettleKeySlice commandKind = 96
+	kindIndexLifetimes   commandKind = 95
+	kindSettleKeySlice   commandKind = 96
+	kindRecordDeliveries commandKind = 120
 )
 
 func (*Write) getKind() commandKind                 { return kindWrite }
@@ -94,6 +95,7 @@ func (*AdvanceFeeds) getKind() commandKind          { return kindAdvanceFeeds }
 func (*TrimFeed) getKind() commandKind              { return kindTrimFeed }
 func (*EraseFeedEntries) getKind() commandKind      { return kindEraseFeedEntries }
 func (*RecordDelivery) getKind() commandKind        { return kindRecordDelivery }
+func (*RecordDeliveries) getKind() commandKind      { return kindRecordDeliveries }
 func (*RequeueTombstones) getKind() commandKind     { return kindRequeueTombstones }
 func (*FenceBucket) getKind() commandKind           { return kindFenceBucket }
 func (*AdvanceEpoch) getKind() commandKind          { return kindAdvanceEpoch }
@@ -144,6 +146,7 @@ var commandConstructors = [...]func() Command{
 	kindAdvanceFeeds:          func() Command { return new(AdvanceFeeds) },
 	kindTrimFeed:              func() Command { return new(TrimFeed) },
 	kindEraseFeedEntries:      func() Command { return new(EraseFeedEntries) },
+	kindRecordDeliveries:      func() Command { return new(RecordDeliveries) },
 	kindRecordDelivery:        func() Command { return new(RecordDelivery) },
 	kindRequeueTombstones:     func() Command { return new(RequeueTombstones) },
 	kindFenceBucket:           func() Command { return new(FenceBucket) },

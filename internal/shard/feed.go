@@ -41,6 +41,7 @@ type feedSet struct {
 	published map[object.BucketID]feed.State
 	tailSeen  feed.Vector
 	signals   map[object.BucketID]chan struct{} // Each is closed at the next change of its feed.
+	observers map[*FeedObserver]struct{}
 }
 
 type openFeed struct {
@@ -234,6 +235,9 @@ func (s *Shard) publishFeeds() {
 		if signal := feeds.signals[changed.Bucket]; signal != nil {
 			close(signal)
 			delete(feeds.signals, changed.Bucket)
+		}
+		for observer := range feeds.observers {
+			(*observer)(changed.Bucket)
 		}
 	}
 	feeds.changed, feeds.tailSeen = feeds.changed[:0], s.getSeenVector(s.state.Version)

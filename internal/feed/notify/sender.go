@@ -99,6 +99,9 @@ type natsSender struct {
 	mutex    sync.Mutex
 	stream   jetstream.JetStream
 	isClosed bool
+	// The callers that waited for a failed connection attempt share its error.
+	lastFailure error
+	failedAt    time.Time
 }
 
 func (*natsSender) getRecordsPerMessage() int { return 1 }
@@ -112,6 +115,7 @@ func (n *natsSender) close() {
 }
 
 func (n *natsSender) connect() (jetstream.JetStream, error) {
+	calledAt := time.Now()
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if n.isClosed {
@@ -120,9 +124,13 @@ func (n *natsSender) connect() (jetstream.JetStream, error) {
 	if n.stream != nil && !n.stream.Conn().IsClosed() {
 		return n.stream, nil
 	}
+	if n.failedAt.After(calledAt) {
+		return nil, n.lastFailure
+	}
 	// The client's own reconnection would buffer messages, and use the addresses that a server announces.
 	connection, err := nats.Connect(n.target.NATSURLs, nats.Name("epochstore"), nats.Token(n.token), nats.NoReconnect(), nats.PingInterval(sendTimeout))
 	if err != nil {
+		n.lastFailure, n.failedAt = err, time.Now()
 		return nil, err
 	}
 	if n.stream, err = jetstream.New(connection, jetstream.WithPublishAsyncTimeout(sendTimeout)); err != nil {

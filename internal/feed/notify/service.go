@@ -8,24 +8,20 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"reflect"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/base/wait"
-	"github.com/epochstore/epochstore/internal/bucket/notification"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/maintenance"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/pki"
-	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
 	"github.com/epochstore/epochstore/internal/topology"
 )
-
-// updateInterval bounds the delay before deliveries follow a change of the rules or of the primary.
-const updateInterval = 250 * time.Millisecond
 
 // Options configures a Service.
 type Options struct {
@@ -61,9 +57,7 @@ func Start(options Options) *Service {
 	s := &Service{options: options, senders: map[string]targetSender{}}
 	s.runner = maintenance.StartRunner(maintenance.RunnerOptions[*worker]{
 		Host: options.Host, Logger: options.Logger,
-		NewWorker: func(leader *maintenance.Leader) *worker {
-			return &worker{Service: s, Leader: leader, subscriptions: map[subscriptionKey]*subscription{}}
-		},
+		NewWorker: func(leader *maintenance.Leader) *worker { return newWorker(s, leader) },
 	})
 	return s
 }
@@ -123,76 +117,20 @@ func (s *Service) GetCounts() (deliveredCount, failureCount uint64) {
 	return s.deliveredCount.Load(), s.failureCount.Load()
 }
 
+// maxIdleStatusCount is the number of subscriptions above which ListStatuses omits the idle ones.
+const maxIdleStatusCount = 1000
+
 // ListStatuses describes the subscriptions of a shard. It returns nil unless the node leads the shard on the primary.
 func (s *Service) ListStatuses(id topology.ShardID) (statuses []Status) {
 	if w := s.runner.GetWorker(id); w != nil {
 		w.subscriptionsMutex.Lock()
 		defer w.subscriptionsMutex.Unlock()
-		for _, running := range w.subscriptions {
-			statuses = append(statuses, running.getStatus())
-		}
-	}
-	return statuses
-}
-
-// worker runs the subscriptions of one shard during one term of leadership.
-type worker struct {
-	*Service
-	*maintenance.Leader
-
-	subscriptionsMutex sync.Mutex
-	subscriptions      map[subscriptionKey]*subscription
-}
-
-// subscriptionKey holds everything that is constant in a subscription.
-type subscriptionKey struct {
-	bucket object.BucketID
-	feedID uint64
-	start  notification.Start
-	target string
-	epoch  object.Epoch
-}
-
-// Run implements maintenance.Worker.
-func (w *worker) Run(ctx context.Context) {
-	var goroutines sync.WaitGroup
-	defer goroutines.Wait()
-	for previous := new(control.Configuration); ; {
-		if configuration := w.options.GetConfiguration(); configuration != previous {
-			w.closeOutdatedSenders(configuration.NotificationTargets)
-			w.updateSubscriptions(ctx, configuration, &goroutines)
-			previous = configuration
-		}
-		if wait.Sleep(ctx, updateInterval) != nil {
-			return
-		}
-	}
-}
-
-func (w *worker) updateSubscriptions(ctx context.Context, configuration *control.Configuration, goroutines *sync.WaitGroup) {
-	bucketNames := map[subscriptionKey]string{}
-	for bucket := range configuration.IterateFeedBuckets() {
-		for _, target := range bucket.Notifications.ListTargets() {
-			if configuration.NotificationTargets[target] != nil && configuration.GetPrimary() == w.options.Cluster {
-				bucketNames[subscriptionKey{bucket.ID, bucket.FeedID, bucket.Notifications.FindStart(target), target, configuration.Epoch}] = bucket.Name
+		subscriptions := slices.Concat(slices.Collect(maps.Values(w.subscriptions))...)
+		for _, running := range subscriptions {
+			if status := running.getStatus(); len(subscriptions) <= maxIdleStatusCount || status.LagEvents > 0 || status.FailureCount > 0 {
+				statuses = append(statuses, status)
 			}
 		}
 	}
-	w.subscriptionsMutex.Lock()
-	defer w.subscriptionsMutex.Unlock()
-	for key, running := range w.subscriptions {
-		if bucketNames[key] == "" {
-			running.cancel()
-			delete(w.subscriptions, key)
-		}
-	}
-	for key, name := range bucketNames {
-		if w.subscriptions[key] == nil {
-			ctx, cancel := context.WithCancel(ctx)
-			started := newSubscription(w, key, name, cancel)
-			w.subscriptions[key] = started
-			goroutines.Go(func() { started.deliverEvents(ctx) })
-			goroutines.Go(func() { started.recordProgress(ctx) })
-		}
-	}
+	return statuses
 }

@@ -5,14 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/base/wait"
 	"github.com/epochstore/epochstore/internal/feed"
 	"github.com/epochstore/epochstore/internal/feed/feedrpc"
-	"github.com/epochstore/epochstore/internal/shard"
-	"github.com/epochstore/epochstore/internal/shard/shardrpc"
-	"github.com/epochstore/epochstore/internal/topology"
 )
 
 const (
@@ -20,10 +18,8 @@ const (
 	// batchDelay lets the events of a busy shard share a request.
 	batchDelay                   = 10 * time.Millisecond
 	minRetryDelay, maxRetryDelay = 100 * time.Millisecond, 5 * time.Second
-	// recordInterval bounds the events that the next leader or primary repeats.
-	recordInterval = time.Second
-	// idleInterval separates the updates of a position that has no new event.
-	idleInterval = time.Minute
+	// refreshDelay separates the last event of a subscription from the last record of its position.
+	refreshDelay = time.Minute
 )
 
 // errNotReady is no failure of the target.
@@ -52,8 +48,14 @@ func (s *Status) Add(other Status) {
 // subscription delivers the events of one shard and bucket to one target.
 type subscription struct {
 	*worker
-	key    subscriptionKey
-	cancel context.CancelFunc
+	key subscriptionKey
+
+	// worker.subscriptionsMutex guards these.
+	stop      context.CancelFunc // Nil unless deliverEvents runs.
+	needsRead bool               // Even if the feed has no new entry.
+	isRemoved bool
+
+	needsRecord atomic.Bool // After the next read, even if that finds no entry.
 
 	progressMutex sync.Mutex
 	// delivery has no Cluster until the first read. Only deliverEvents changes it.
@@ -63,8 +65,8 @@ type subscription struct {
 	oldestTime time.Time // Of that entry; zero while the deliveries are caught up.
 }
 
-func newSubscription(w *worker, key subscriptionKey, bucketName string, cancel context.CancelFunc) *subscription {
-	s := &subscription{worker: w, key: key, cancel: cancel, status: Status{Bucket: bucketName, Target: key.target}}
+func newSubscription(w *worker, key subscriptionKey, bucketName string) *subscription {
+	s := &subscription{worker: w, key: key, needsRead: true, status: Status{Bucket: bucketName, Target: key.target}}
 	log := w.Shard.OpenFeed(key.bucket)
 	if stored := log.FindDelivery(key.target); log.ID == key.feedID && stored.Revision == key.start.Revision {
 		s.delivery = stored
@@ -83,15 +85,20 @@ func (s *subscription) getStatus() Status {
 	return status
 }
 
+func (s *subscription) getNextIndex() (index uint64) {
+	s.updateProgress(func() { index = s.nextIndex })
+	return index
+}
+
 func (s *subscription) updateProgress(update func()) {
 	s.progressMutex.Lock()
 	defer s.progressMutex.Unlock()
 	update()
 }
 
+// deliverEvents returns once the target has every entry, or ctx ends.
 func (s *subscription) deliverEvents(ctx context.Context) {
 	for retryDelay := minRetryDelay; ctx.Err() == nil; {
-		changed := s.Shard.WatchFeed(s.key.bucket)
 		switch isCaughtUp, err := s.deliverBatch(ctx); {
 		case errors.Is(err, errNotReady) || ctx.Err() != nil:
 			_ = wait.Sleep(ctx, minRetryDelay)
@@ -102,13 +109,7 @@ func (s *subscription) deliverEvents(ctx context.Context) {
 			_ = wait.Sleep(ctx, retryDelay)
 			retryDelay = min(2*retryDelay, maxRetryDelay)
 		case isCaughtUp:
-			select {
-			case <-changed:
-			case <-time.After(idleInterval):
-			case <-ctx.Done():
-			}
-			_ = wait.Sleep(ctx, batchDelay)
-			fallthrough
+			return
 		default:
 			retryDelay = minRetryDelay
 		}
@@ -119,7 +120,7 @@ func (s *subscription) deliverEvents(ctx context.Context) {
 func (s *subscription) deliverBatch(ctx context.Context) (isCaughtUp bool, err error) {
 	configuration := s.options.GetConfiguration()
 	bucket := configuration.FindBucketByID(s.key.bucket)
-	if bucket == nil || !s.options.IsPrimary() || s.Shard.OpenFeed(s.key.bucket).ID != s.key.feedID || !s.Shard.IsReconciled(s.Group.GetStatus().GetIncarnation()) {
+	if bucket == nil || !s.canDeliver() || s.Shard.OpenFeed(s.key.bucket).ID != s.key.feedID {
 		return false, errNotReady
 	}
 	next := feed.Delivery{
@@ -164,12 +165,21 @@ func (s *subscription) deliverBatch(ctx context.Context) (isCaughtUp bool, err e
 	}
 	s.deliveredCount.Add(uint64(len(records)))
 	next.Position = batch.Next
+	hasAdvanced := s.delivery.Cluster == 0 || batch.Next.Index != batch.Start || len(messages) > 0
 	s.updateProgress(func() {
 		if s.delivery, s.nextIndex, s.status.FailureCount, s.status.LastError = next, next.Position.Index, 0, ""; batch.LagCount == 0 {
 			s.oldestTime = time.Time{}
 		}
 	})
-	return batch.LagCount == 0, nil
+	if s.needsRecord.Swap(false) || hasAdvanced {
+		for _, running := range s.recorders {
+			running.markDue(s)
+		}
+	}
+	if hasAdvanced {
+		err = s.scheduleRefresh(s)
+	}
+	return batch.LagCount == 0, err
 }
 
 // mayHaveMissedStart reports whether the entries from the rules' revision on may lack a change that became readable after it.
@@ -180,26 +190,4 @@ func (s *subscription) mayHaveMissedStart() bool {
 	}
 	// A change that was undrained then precedes that revision in the feed of its own cluster.
 	return start.HasUndrainedEpoch || s.Shard.OpenFeed(s.key.bucket).FloorRevision >= start.Revision
-}
-
-// recordProgress logs s.delivery in both clusters. An unreachable peer delays neither the deliveries nor this cluster's record.
-func (s *subscription) recordProgress(ctx context.Context) {
-	var clusters sync.WaitGroup
-	defer clusters.Wait()
-	for _, cluster := range topology.Clusters {
-		clusters.Go(func() {
-			var recorded feed.Delivery
-			for recordedAt := time.Now(); wait.Sleep(ctx, recordInterval) == nil; {
-				command := &shard.RecordDelivery{Bucket: s.key.bucket, ID: s.key.feedID}
-				s.updateProgress(func() { command.Delivery = s.delivery })
-				// Seen rises with every write to the shard, so it alone is rarely worth a command. An unchanged
-				// position is repeated too, because a shard that has yet to start its feed ignores the command.
-				isDue := command.Delivery.Position.Index != recorded.Position.Index || recorded.Epoch == 0 || time.Since(recordedAt) >= idleInterval
-				if command.Delivery.Epoch == s.key.epoch && isDue &&
-					s.options.Router.Propose(ctx, shardrpc.Address{Cluster: cluster, Shard: s.ID}, command) == nil {
-					recorded, recordedAt = command.Delivery, time.Now()
-				}
-			}
-		})
-	}
 }

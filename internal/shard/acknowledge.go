@@ -67,6 +67,9 @@ func (s *Shard) ComputeResult(entry *DirtyEntry, record *object.Record, outcome 
 	} else if changed |= s.findOverwrittenChanges(entry, record); changed == 0 {
 		return ResultOverwritten
 	}
+	if (changed &^ applied).Has(object.ContentRegister) && s.wasAppliedEarly(entry) {
+		applied = changed
+	}
 	return EntryResult{Applied: applied, Superseded: changed &^ applied}
 }
 

@@ -1,9 +1,14 @@
 package simulation
 
 import (
+	"errors"
+	"net/http"
 	"testing"
+	"time"
 
+	"github.com/epochstore/epochstore/internal/admin"
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/tools/chaos"
 	"github.com/epochstore/epochstore/internal/tools/s3client"
@@ -29,5 +34,32 @@ func TestUndoRevivesNoKeyThatWasDeletedAfterThePeriod(t *testing.T) {
 		f.deleteVersion(b, "superseded", "")
 		require.NoError(f.t, f.waitForStatus(chaos.CheckDrained))
 		f.requireUndo(firstEpochUndo, "timely")
+	})
+}
+
+// The seed of cluster b predates an overwrite that shipped, and an unshipped delete follows that.
+func TestUndoAfterShardRestoreWritesNoContentOlderThanTheDeletedOne(t *testing.T) {
+	const a, b = topology.ClusterA, topology.ClusterB
+	runVersionTest(t, func(f versionFixture) {
+		f.putResource("key", "", "outdated")
+		require.NoError(f.t, f.waitForStatus(chaos.CheckDrained))
+		time.Sleep(pastLease)
+		revertDisks := f.backUpDisks(b)
+		f.putResource("key", "", "current")
+		require.NoError(f.t, f.waitForStatus(chaos.CheckDrained))
+		heal := f.cutRoutes(isBetweenClusters)
+		f.deleteVersion(a, "key", "")
+		require.Value(f.operator.Failover(newRecoveryContext(f.t), b))
+		revertDisks()
+		heal()
+		f.startAndRestoreShards(b)
+		require.NoError(f.t, f.waitForStatus(chaos.CheckDrained))
+		require.Value(f.admin.UndoRemovals(f.t.Context(), firstEpochUndo, func(key admin.UndoneKey) error { return key.Error }))
+		require.NoError(f.t, f.waitForStatus(chaos.CheckDrained))
+		var violation error
+		if body := f.sendToNode(0, s3client.Request{Method: http.MethodGet, Key: "key"}).Body; string(body) == "outdated" {
+			violation = errors.New("the undo restored content that an upload had replaced before the delete")
+		}
+		knownbug.ExpectFailure(f.t, "K-23", violation)
 	})
 }

@@ -16,8 +16,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Batch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Changes)))
 	for za0001 := range z.Changes {
 		o, err = z.Changes[za0001].MarshalMsg(o)
@@ -41,6 +41,11 @@ func (z *Batch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint8(o, uint8(z.Gap))
 	o = msgp.AppendUint64(o, z.LagCount)
 	o = msgp.AppendUint64(o, z.Revision)
+	o, err = z.Withholding.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Withholding")
+		return
+	}
 	return
 }
 
@@ -160,6 +165,14 @@ func (z *Batch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Withholding.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Withholding")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -182,7 +195,7 @@ func (z *Batch) Msgsize() (s int) {
 	for za0002 := range z.Next.Seen {
 		s += z.Next.Seen[za0002].Msgsize()
 	}
-	s += msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size
+	s += msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + z.Withholding.Msgsize()
 	return
 }
 
@@ -1510,8 +1523,8 @@ func (z Start) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendUint64(o, uint64(z.Bucket))
 	o = msgp.AppendUint64(o, z.ID)
 	o = msgp.AppendString(o, string(z.Owner))
@@ -1540,6 +1553,12 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, z.FloorRevision)
+	o = msgp.AppendBool(o, z.CombinesEntries)
+	o, err = z.Withholding.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Withholding")
+		return
+	}
 	return
 }
 
@@ -1701,6 +1720,22 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.CombinesEntries, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CombinesEntries")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Withholding.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Withholding")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1715,7 +1750,7 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *State) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(string(z.Owner)) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	s = 3 + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(string(z.Owner)) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Floor {
 		s += z.Floor[za0001].Msgsize()
 	}
@@ -1723,7 +1758,7 @@ func (z *State) Msgsize() (s int) {
 	for za0002 := range z.Deliveries {
 		s += z.Deliveries[za0002].Msgsize()
 	}
-	s += msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.BoolSize + z.Withholding.Msgsize()
 	return
 }
 
@@ -1769,6 +1804,98 @@ func (z *Vector) Msgsize() (s int) {
 	s = msgp.ArrayHeaderSize
 	for za0001 := range z {
 		s += z[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Withholding) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint32(o, uint32(z.FirstEpoch))
+	o = msgp.AppendUint32(o, uint32(z.LastEpoch))
+	o = msgp.AppendArrayHeader(o, uint32(2))
+	for za0001 := range z.Seen {
+		o, err = z.Seen[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Seen", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Withholding) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FirstEpoch")
+				return
+			}
+			z.FirstEpoch = object.Epoch(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LastEpoch")
+				return
+			}
+			z.LastEpoch = object.Epoch(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Seen")
+			return
+		}
+		if zb0004 != uint32(2) {
+			err = msgp.ArrayError{Wanted: uint32(2), Got: zb0004}
+			return
+		}
+		for za0001 := range z.Seen {
+			bts, err = z.Seen[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Seen", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Withholding) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Seen {
+		s += z.Seen[za0001].Msgsize()
 	}
 	return
 }

@@ -109,6 +109,30 @@ func DescribeEdit(key object.Key, previous, record *object.Record) (Entry, bool)
 	return entry, entry.Changed != 0
 }
 
+// FindChangedRegisters compares e with previous, which describes the same content.
+func (e *Entry) FindChangedRegisters(previous *Entry) (changed object.Registers) {
+	previousVersions := previous.GetVersions()
+	for index, version := range e.GetVersions() {
+		if version != previousVersions[index] {
+			changed |= 1 << index
+		}
+	}
+	if !slices.Equal(previous.Tags, e.Tags) {
+		changed |= object.TagsRegister
+	}
+	if !slices.Equal(previous.Grants, e.Grants) {
+		changed |= object.ACLRegister
+	}
+	return changed
+}
+
+// Clone returns a copy of e that shares no slice with a record.
+func (e *Entry) Clone() Entry {
+	clone := *e
+	clone.Tags, clone.Grants = slices.Clone(e.Tags), slices.Clone(e.Grants)
+	return clone
+}
+
 // GetVersions returns the version of each register.
 func (e *Entry) GetVersions() object.Versions {
 	if e.Versions != nil {

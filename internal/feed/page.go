@@ -2,6 +2,7 @@ package feed
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/tinylib/msgp/msgp"
 
@@ -9,7 +10,7 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-//msgp:vartuple PageHeader State
+//msgp:vartuple PageHeader State Withholding
 //msgp:ignore Page Log
 
 // Vector is a version vector. It has one version for the writes of each cluster to one shard.
@@ -44,6 +45,39 @@ type State struct {
 	Deliveries          []Delivery // It is replaced, never modified.
 	// FloorRevision is the highest catalog revision that the shard had seen at GetFirstPosition.
 	FloorRevision uint64
+	// CombinesEntries says that a command appends one entry per record, with its final state. It needs release.VersionRecoveryRules.
+	CombinesEntries bool
+	Withholding     Withholding
+}
+
+// Withholding lasts from an edit of an unsettled key in a strict bucket until the end of the drain. The feed has no entries for provisional states meanwhile.
+type Withholding struct {
+	FirstEpoch, LastEpoch object.Epoch // Of those edits; zero if the feed withholds nothing.
+	// Seen is that before the first edit. Cursors keep it, so that the other cluster repeats what this one has withheld.
+	Seen Vector
+}
+
+// IsActive reports whether entries may be withheld.
+func (w Withholding) IsActive() bool { return w.LastEpoch != 0 }
+
+// IsReleasable reports whether w is active although every epoch before its edits is at or below drainedThrough.
+func (w Withholding) IsReleasable(drainedThrough object.Epoch) bool {
+	return w.IsActive() && w.LastEpoch <= drainedThrough+1
+}
+
+// IsProvisional reports whether entry shows an edit of w on content of an earlier epoch, which an undrained change may have replaced before that edit.
+func (w Withholding) IsProvisional(entry *Entry) bool {
+	return w.IsActive() && entry.Versions != nil && slices.ContainsFunc(entry.Versions[:], func(version object.Version) bool {
+		return version.Epoch >= w.FirstEpoch && version.Epoch > entry.Content.Version.Epoch
+	})
+}
+
+// LimitSeen returns the vector for a cursor that has read the entries of all writes through seen, except the withheld ones.
+func (w Withholding) LimitSeen(seen Vector) Vector {
+	if w.IsActive() {
+		return w.Seen
+	}
+	return seen
 }
 
 // GetFirstPosition returns the position of the oldest entry that a consumer can read.

@@ -72,6 +72,8 @@ type Batch struct {
 	Gap      Gap
 	LagCount uint64 // The number of entries from Next on.
 	Revision uint64 // The highest catalog revision that the shard has seen.
+	// Withholding is that of the feed. LagCount omits the withheld entries.
+	Withholding Withholding
 }
 
 // ReadBatch answers query.
@@ -79,7 +81,7 @@ func (l *Log) ReadBatch(query *Query) (batch Batch, err error) {
 	if batch.Next.Index, batch.Gap, err = l.findStart(query); err != nil {
 		return batch, err
 	}
-	batch.Start = batch.Next.Index
+	batch.Start, batch.Withholding = batch.Next.Index, l.Withholding
 	next, byteCount, skippedCount := &batch.Next, 0, 0
 	hasRoom := func() bool {
 		return len(batch.Changes) < query.MaxCount && byteCount < query.MaxBytes && skippedCount < maxSkippedEntries
@@ -107,7 +109,7 @@ func (l *Log) ReadBatch(query *Query) (batch Batch, err error) {
 		err = cmp.Or(err, scanError)
 	}
 	if next.Index == l.Tail {
-		next.Seen = l.TailSeen
+		next.Seen = l.Withholding.LimitSeen(l.TailSeen)
 	}
 	if query.Start == StartOldest {
 		batch.Gap = GapNone

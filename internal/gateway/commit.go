@@ -8,6 +8,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/scheduler/stage"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
@@ -198,6 +199,9 @@ func (g *Gateway) sendWrite(ctx context.Context, bucket Bucket, id topology.Shar
 	}
 	if lacksEvidence && write.editsCurrentVersion() {
 		write.EditFlags |= shard.EditDerivesTarget
+	}
+	if lacksEvidence && write.Operation == shard.OperationEdit && configuration.ClusterVersion >= release.VersionRecoveryRules {
+		write.EditFlags |= shard.EditIsUnreadable
 	}
 	if current.IsStrict { // It has given no stale answer, and must apply a write as stated.
 		write.Restated = nil

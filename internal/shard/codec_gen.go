@@ -3,6 +3,7 @@
 package shard
 
 import (
+	"github.com/epochstore/epochstore/internal/feed"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/pack"
 	"github.com/epochstore/epochstore/internal/release"
@@ -6811,6 +6812,76 @@ func (z *RecordDelivery) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z ReleaseFeedEntries) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, uint64(z.Bucket))
+	o = msgp.AppendUint32(o, uint32(z.DrainedThrough))
+	o = msgp.AppendInt64(o, z.Time)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ReleaseFeedEntries) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Bucket")
+				return
+			}
+			z.Bucket = object.BucketID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DrainedThrough")
+				return
+			}
+			z.DrainedThrough = object.Epoch(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Time, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Time")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z ReleaseFeedEntries) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint32Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *ReleaseHeld) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 6
@@ -7892,14 +7963,15 @@ func (z *SelfCopyRange) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SetFeed) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, uint64(z.Bucket))
 	o = msgp.AppendUint64(o, z.ID)
 	o = msgp.AppendBool(o, z.IsStopped)
 	o = msgp.AppendString(o, string(z.Owner))
 	o = msgp.AppendUint32(o, uint32(z.DrainedThrough))
 	o = msgp.AppendUint64(o, z.Revision)
+	o = msgp.AppendBool(o, z.CombinesEntries)
 	return
 }
 
@@ -7972,6 +8044,14 @@ func (z *SetFeed) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.CombinesEntries, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CombinesEntries")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7986,7 +8066,7 @@ func (z *SetFeed) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SetFeed) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.StringPrefixSize + len(string(z.Owner)) + msgp.Uint32Size + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.StringPrefixSize + len(string(z.Owner)) + msgp.Uint32Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
@@ -14586,5 +14666,99 @@ func (z *tombstoneEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *tombstoneEntry) Msgsize() (s int) {
 	s = 1 + z.Key.Msgsize() + z.Version.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *withheldEntry) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Key.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Key")
+		return
+	}
+	o = msgp.AppendUint8(o, uint8(z.Origin))
+	if z.Reported == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Reported.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Reported")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *withheldEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Key.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Origin")
+				return
+			}
+			z.Origin = feed.Origin(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Reported = nil
+		} else {
+			if z.Reported == nil {
+				z.Reported = new(feed.Entry)
+			}
+			bts, err = z.Reported.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Reported")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *withheldEntry) Msgsize() (s int) {
+	s = 1 + z.Key.Msgsize() + msgp.Uint8Size
+	if z.Reported == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Reported.Msgsize()
+	}
 	return
 }

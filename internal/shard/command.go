@@ -86,6 +86,8 @@ const (
 	kindIndexLifetimes   commandKind = 95
 	kindSettleKeySlice   commandKind = 96
 	kindRecordDeliveries commandKind = 120
+
+	kindReleaseFeedEntries commandKind = 115
 )
 
 func (*Write) getKind() commandKind                 { return kindWrite }
@@ -94,6 +96,7 @@ func (*SetFeed) getKind() commandKind               { return kindSetFeed }
 func (*AdvanceFeeds) getKind() commandKind          { return kindAdvanceFeeds }
 func (*TrimFeed) getKind() commandKind              { return kindTrimFeed }
 func (*EraseFeedEntries) getKind() commandKind      { return kindEraseFeedEntries }
+func (*ReleaseFeedEntries) getKind() commandKind    { return kindReleaseFeedEntries }
 func (*RecordDelivery) getKind() commandKind        { return kindRecordDelivery }
 func (*RecordDeliveries) getKind() commandKind      { return kindRecordDeliveries }
 func (*RequeueTombstones) getKind() commandKind     { return kindRequeueTombstones }
@@ -147,6 +150,7 @@ var commandConstructors = [...]func() Command{
 	kindTrimFeed:              func() Command { return new(TrimFeed) },
 	kindEraseFeedEntries:      func() Command { return new(EraseFeedEntries) },
 	kindRecordDeliveries:      func() Command { return new(RecordDeliveries) },
+	kindReleaseFeedEntries:    func() Command { return new(ReleaseFeedEntries) },
 	kindRecordDelivery:        func() Command { return new(RecordDelivery) },
 	kindRequeueTombstones:     func() Command { return new(RequeueTombstones) },
 	kindFenceBucket:           func() Command { return new(FenceBucket) },

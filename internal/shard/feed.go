@@ -34,6 +34,9 @@ type feedSet struct {
 	appended []*openFeed // By the current command.
 	changed  []*openFeed // By the current batch.
 	previous recordRow
+	// commandEntries holds one element per record that the current command has changed, and commandIndexes its index.
+	commandEntries []commandEntry
+	commandIndexes map[object.Key]int
 	// versionBeforeCommand is state.Version at the end of the previous command.
 	versionBeforeCommand object.Version
 
@@ -61,7 +64,10 @@ func (tx *transaction) appendToFeed(row *recordRow, record *object.Record) error
 		return nil
 	}
 	target := tx.feeds.open[row.key.GetBucketID()]
-	if target == nil || target.IsStopped || !tx.isFeedRecord(row, record) {
+	if target == nil || target.IsStopped {
+		return nil
+	}
+	if tx.extendWithholding(target); !tx.isFeedRecord(row, record) {
 		return nil
 	}
 	var entry feed.Entry
@@ -79,6 +85,15 @@ func (tx *transaction) appendToFeed(row *recordRow, record *object.Record) error
 		}
 	}
 	entry.Origin, _ = tx.describeCommand()
+	if target.CombinesEntries {
+		tx.feeds.combineEntry(target, &entry)
+	} else {
+		tx.appendFeedEntry(target, entry)
+	}
+	return nil
+}
+
+func (tx *transaction) appendFeedEntry(target *openFeed, entry feed.Entry) {
 	if entry.Owner == target.Owner {
 		entry.Owner = ""
 	}
@@ -89,7 +104,6 @@ func (tx *transaction) appendToFeed(row *recordRow, record *object.Record) error
 		target.PurgeEnd = target.Tail + target.entryCount
 	}
 	target.entries = codec.Append(target.entries, &entry)
-	return nil
 }
 
 // isFeedRecord reports whether consumers learn of record.
@@ -120,6 +134,8 @@ func (tx *transaction) describeCommand() (feed.Origin, int64) {
 			return feed.OriginDrain, max(command.Time, command.ReceivedAt)
 		}
 		return feed.OriginReplication, command.Time
+	case *ReleaseFeedEntries:
+		return feed.OriginDrain, max(command.Time, tx.state.Dates.Latest)
 	case *CollectTombstones:
 		return feed.OriginReplication, command.Time
 	}
@@ -127,14 +143,17 @@ func (tx *transaction) describeCommand() (feed.Origin, int64) {
 }
 
 // saveFeedPages ends a command.
-func (tx *transaction) saveFeedPages() {
+func (tx *transaction) saveFeedPages() error {
+	if err := tx.appendCommandEntries(); err != nil {
+		return err
+	}
 	if merge, isMerge := tx.command.(*Merge); isMerge && merge.StoresCeilings {
 		tx.observeOffers(merge)
 	}
 	for _, target := range tx.feeds.appended {
 		header := feed.PageHeader{
 			Start: target.Tail, End: target.Tail + target.entryCount, EndBytes: target.TailBytes + uint64(len(target.entries)),
-			Revision: tx.state.Revision, Seen: tx.getSeenVector(tx.feeds.versionBeforeCommand), Highest: tx.getHighestVector(),
+			Revision: tx.state.Revision, Seen: target.Withholding.LimitSeen(tx.getSeenVector(tx.feeds.versionBeforeCommand)), Highest: tx.getHighestVector(),
 		}
 		_, header.Time = tx.describeCommand()
 		tx.storeFeedPage(target.Bucket, &header, target.entries)
@@ -143,6 +162,7 @@ func (tx *transaction) saveFeedPages() {
 		tx.markFeedChanged(target)
 	}
 	tx.feeds.appended, tx.feeds.versionBeforeCommand = tx.feeds.appended[:0], tx.state.Version
+	return nil
 }
 
 // observeOffers includes the offers that changed nothing or have no entry, because the effects of others can depend on them.
@@ -191,7 +211,9 @@ func (tx *transaction) markFeedChanged(target *openFeed) {
 	}
 }
 
-func (f *openFeed) isRemoved() bool { return f.IsStopped && f.Head == f.Tail }
+func (f *openFeed) isRemoved() bool {
+	return f.IsStopped && f.Head == f.Tail && !f.Withholding.IsActive()
+}
 
 // saveFeedStates ends a batch.
 func (tx *transaction) saveFeedStates() {
@@ -207,6 +229,7 @@ func (tx *transaction) saveFeedStates() {
 func (s *Shard) loadFeeds() error {
 	feeds := &s.feeds
 	feeds.open, feeds.changed, feeds.versionBeforeCommand = map[object.BucketID]*openFeed{}, nil, s.state.Version
+	feeds.commandEntries, feeds.commandIndexes = nil, map[object.Key]int{}
 	published := map[object.BucketID]feed.State{}
 	err := scanValues(s.table.Load(), []byte{prefixFeedState}, []byte{prefixFeedState + 1}, func(_ []byte, stored *feed.State) bool {
 		feeds.open[stored.Bucket], published[stored.Bucket] = &openFeed{State: *stored}, *stored

@@ -23,6 +23,8 @@ type SetFeed struct {
 	// DrainedThrough and Revision are those of the proposer's configuration.
 	DrainedThrough object.Epoch
 	Revision       uint64
+	// CombinesEntries sets that field of feed.State, also for a feed that has started.
+	CombinesEntries bool
 }
 
 // AdvanceFeeds records a shipped version that the peer has reported. It has no result.
@@ -55,7 +57,12 @@ type RecordDelivery struct {
 func (*RecordDelivery) GetClusterVersion() release.ClusterVersion { return release.VersionSettledKeys }
 
 // GetClusterVersion implements release.VersionedCommand.
-func (*SetFeed) GetClusterVersion() release.ClusterVersion { return release.VersionSettledKeys }
+func (c *SetFeed) GetClusterVersion() release.ClusterVersion {
+	if c.CombinesEntries {
+		return release.VersionRecoveryRules
+	}
+	return release.VersionSettledKeys
+}
 
 // GetClusterVersion implements release.VersionedCommand.
 func (*AdvanceFeeds) GetClusterVersion() release.ClusterVersion { return release.VersionSettledKeys }
@@ -83,7 +90,7 @@ func (c *SetFeed) apply(tx *transaction) (any, error) {
 	}
 	tx.state.observeEpochAndRevision(0, c.Revision)
 	tx.raisePeerShipped(c.DrainedThrough.GetEndVersion())
-	target.IsStopped = target.IsStopped || c.IsStopped
+	target.IsStopped, target.CombinesEntries = target.IsStopped || c.IsStopped, target.CombinesEntries || c.CombinesEntries
 	tx.finishFeedCommand(target)
 	return nil, nil
 }

@@ -10,6 +10,7 @@ import (
 // rows sort numerically. This layout is part of the storage format. pack_keys.go has further kinds.
 const (
 	prefixEarlyResults     = 'C' // position / earlyPageLength -> one byte per position; see EarlyResults
+	prefixWithheldEntry    = 'E' // bucket, row key of a record -> withheldEntry
 	prefixFeedPage         = 'F' // bucket, end position -> feed.Page
 	prefixFeedState        = 'G' // bucket -> feed.State
 	prefixImport           = 'J' // -> importFence; bucket, row key of a record -> tombstoneEntry

@@ -116,7 +116,9 @@ func (s *Shard) Apply(batch *rowstore.Batch, commands []multiraft.Command) error
 		if entry.Result, err = command.apply(&tx); err != nil {
 			return fmt.Errorf("apply %T: %w", command, err)
 		}
-		tx.saveFeedPages()
+		if err := tx.saveFeedPages(); err != nil {
+			return err
+		}
 	}
 	tx.saveFeedStates()
 	tx.saveSessions()

@@ -77,9 +77,14 @@ func markCurrentVersions(replica *shard.Shard, changes []feed.Change) (marked []
 		hasVersion, isDelete := current != nil && current.IsVisible(), change.Entry.Kind == feed.KindDelete
 		change.IsLatest = (hasVersion && !isDelete && current.Content.Version == change.Entry.Content.Version) || (!hasVersion && isDelete)
 		if marked = append(marked, change); hasVersion && isDelete {
-			uncovered := feed.NewEntry(key.MakeVersionKey(current.GetVersionID()), current)
-			uncovered.Kind, uncovered.Origin = feed.KindCurrent, change.Entry.Origin
-			marked = append(marked, feed.Change{Entry: uncovered, Time: change.Time, Revision: change.Revision, IsLatest: true})
+			uncovered, err := replica.FindReportedState(feed.NewEntry(key.MakeVersionKey(current.GetVersionID()), current))
+			if err != nil {
+				return nil, err
+			}
+			if uncovered != nil {
+				uncovered.Kind, uncovered.Origin, uncovered.Changed = feed.KindCurrent, change.Entry.Origin, 0
+				marked = append(marked, feed.Change{Entry: *uncovered, Time: change.Time, Revision: change.Revision, IsLatest: true})
+			}
 		}
 	}
 	return marked, nil
@@ -138,9 +143,9 @@ func readInventory(replica *shard.Shard, query *feed.InventoryQuery) (batch feed
 			break
 		}
 		key := versions.Key.MakeVersionKey(record.GetVersionID())
-		change := feed.Change{Entry: feed.NewEntry(key, record), IsLatest: versions.IsLatest}
+		change := feed.Change{Entry: new(feed.NewEntry(key, record)).Clone(), IsLatest: versions.IsLatest}
 		entry := &change.Entry
-		entry.Kind, entry.Tags, entry.Grants = feed.KindInventory, slices.Clone(entry.Tags), slices.Clone(entry.Grants)
+		entry.Kind = feed.KindInventory
 		change.ShippedIncarnation, err = replica.FindShippedIncarnation(key, record)
 		batch.Changes, batch.Next.Version, batch.Next.Source = append(batch.Changes, change), entry.Content.Version, entry.Content.Source
 		if byteCount += entry.Msgsize(); len(batch.Changes) >= query.MaxCount || byteCount >= query.MaxBytes {

@@ -34,6 +34,7 @@ type Result struct {
 	Revision    uint64 // The highest catalog revision that a shard has seen.
 
 	needsInventory bool
+	isWithholding  bool // A shard may still append changes of a drained epoch.
 }
 
 // MakeResponse returns the form of r that consumers receive.
@@ -71,7 +72,7 @@ func (r *Reader) ReadEvents(ctx context.Context, request Request) (*Result, erro
 	if err := r.readChanges(ctx, request, result); err != nil {
 		return nil, err
 	}
-	if drained := r.Configuration.DrainedThrough; cursor.IsCaughtUp && drained > cursor.DrainedThrough {
+	if drained := r.Configuration.DrainedThrough; cursor.IsCaughtUp && !result.isWithholding && drained > cursor.DrainedThrough {
 		result.Events, cursor.DrainedThrough = append(result.Events, feed.Event{Kind: feed.EventDrained, Epoch: drained}), drained
 	}
 	return result, nil
@@ -211,7 +212,7 @@ func (r *Reader) readChanges(ctx context.Context, request Request, result *Resul
 		}
 		return err
 	})
-	changeCount := 0
+	changeCount, awaitsRelease := 0, false
 	for index := range batches {
 		batch, id := &batches[index], cursor.Shards[index].Shard
 		if batch.Gap == feed.GapMissing {
@@ -220,6 +221,8 @@ func (r *Reader) readChanges(ctx context.Context, request Request, result *Resul
 			return fmt.Errorf("%w: shard %d in cluster %s no longer has the events that follow it; start with an inventory", feed.ErrExpiredCursor, id, r.Cluster)
 		}
 		changeCount, result.LagCount, result.Revision = changeCount+len(batch.Changes), result.LagCount+batch.LagCount, max(result.Revision, batch.Revision)
+		result.isWithholding = result.isWithholding || batch.Withholding.IsActive()
+		awaitsRelease = awaitsRelease || batch.Withholding.IsReleasable(r.Configuration.DrainedThrough)
 	}
 	result.Events = slices.Grow(result.Events, changeCount)
 	for index := range batches {
@@ -228,7 +231,7 @@ func (r *Reader) readChanges(ctx context.Context, request Request, result *Resul
 	if len(failures) > 0 && len(result.Events) == 0 && result.LagCount == 0 {
 		return failures[0]
 	}
-	result.IsTruncated = len(failures) > 0 || result.LagCount > 0
+	result.IsTruncated = len(failures) > 0 || result.LagCount > 0 || awaitsRelease
 	cursor.IsCaughtUp = !result.IsTruncated
 	return nil
 }

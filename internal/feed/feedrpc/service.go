@@ -11,6 +11,7 @@ import (
 	"github.com/epochstore/epochstore/internal/maintenance"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
@@ -87,6 +88,8 @@ func (w *worker) updateFeeds(ctx context.Context) error {
 	for _, state := range states {
 		if !state.IsStopped && hasFeedEnded(configuration, &state) {
 			commands = append(commands, &shard.SetFeed{Bucket: state.Bucket, ID: state.ID, IsStopped: true})
+		} else if !state.IsStopped && !state.CombinesEntries && configuration.ClusterVersion >= release.VersionRecoveryRules {
+			commands = append(commands, &shard.SetFeed{Bucket: state.Bucket, ID: state.ID, CombinesEntries: true})
 		}
 	}
 	// Only the other cluster's entries can undo a derived edit that a consumer has seen here, so it must repeat those.
@@ -98,11 +101,30 @@ func (w *worker) updateFeeds(ctx context.Context) error {
 			return err
 		}
 	}
+	return w.releaseWithheldEntries(ctx, configuration.DrainedThrough, states)
+}
+
+// releaseWithheldEntries appends the entries that the feeds of states have withheld until the end of a drain.
+func (w *worker) releaseWithheldEntries(ctx context.Context, drainedThrough object.Epoch, states []feed.State) error {
+	for _, state := range states {
+		for w.Shard.OpenFeed(state.Bucket).Withholding.IsReleasable(drainedThrough) {
+			command := &shard.ReleaseFeedEntries{Bucket: state.Bucket, DrainedThrough: drainedThrough}
+			if now, err := w.options.Control.ReadMajorityTime(ctx); err == nil {
+				command.Time = now.Earliest.UnixMilli()
+			}
+			if err := w.Commit(ctx, command); err != nil {
+				return err
+			}
+		}
+	}
 	return nil
 }
 
 func newStartCommand(configuration *control.Configuration, bucket *control.Bucket) *shard.SetFeed {
-	return &shard.SetFeed{Bucket: bucket.ID, ID: bucket.FeedID, Owner: bucket.Owner, DrainedThrough: configuration.DrainedThrough, Revision: configuration.CatalogRevision}
+	return &shard.SetFeed{
+		Bucket: bucket.ID, ID: bucket.FeedID, Owner: bucket.Owner, DrainedThrough: configuration.DrainedThrough, Revision: configuration.CatalogRevision,
+		CombinesEntries: configuration.ClusterVersion >= release.VersionRecoveryRules,
+	}
 }
 
 // hasFeedEnded is false for a feed that is newer than configuration, and for one that a replaced control group has yet to merge.

@@ -23,7 +23,7 @@ import (
 // Kind says what an Entry describes. Its values are part of the storage format.
 type Kind uint8
 
-// The kinds. The last two are never stored.
+// The kinds. KindCurrent and KindInventory are never stored.
 const (
 	KindErased       Kind = iota // A purge has erased the entry.
 	KindPut                      // New content.
@@ -33,6 +33,7 @@ const (
 	KindPurge                    // Key.Name is a prefix.
 	KindCurrent                  // The current version after a KindDelete.
 	KindInventory                // A version that an inventory found.
+	KindLost                     // A removal whose name is erased, and for which no KindPurge stands. It needs release.VersionRecoveryRules.
 )
 
 // Origin says what caused an Entry. Its values are part of the storage format.
@@ -125,6 +126,9 @@ func (e *Entry) FindChangedRegisters(previous *Entry) (changed object.Registers)
 	}
 	return changed
 }
+
+// IsBlank reports whether e has no key, because a purge has erased it.
+func (e *Entry) IsBlank() bool { return e.Kind == KindErased || e.Kind == KindLost }
 
 // Clone returns a copy of e that shares no slice with a record.
 func (e *Entry) Clone() Entry {

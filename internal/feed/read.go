@@ -43,7 +43,7 @@ type Query struct {
 	IsVersioned        bool // The shard must look up which version is current.
 }
 
-// Gap says why a Batch does not continue from the Query's position. It then starts at the oldest entry.
+// Gap says why a Batch does not continue from the Query's position. It then starts at the oldest entry, unless it has passed a KindLost.
 type Gap uint8
 
 // The values of Batch.Gap.
@@ -82,7 +82,7 @@ func (l *Log) ReadBatch(query *Query) (batch Batch, err error) {
 		return batch, err
 	}
 	batch.Start, batch.Withholding = batch.Next.Index, l.Withholding
-	next, byteCount, skippedCount := &batch.Next, 0, 0
+	next, byteCount, skippedCount, hasLostEntry := &batch.Next, 0, 0, false
 	hasRoom := func() bool {
 		return len(batch.Changes) < query.MaxCount && byteCount < query.MaxBytes && skippedCount < maxSkippedEntries
 	}
@@ -100,7 +100,7 @@ func (l *Log) ReadBatch(query *Query) (batch Batch, err error) {
 					batch.Changes = append(batch.Changes, Change{Entry: *entry, Time: page.Time, Revision: page.Revision, IsLatest: true})
 					byteCount += entry.Msgsize()
 				} else {
-					skippedCount++
+					skippedCount, hasLostEntry = skippedCount+1, hasLostEntry || entry.Kind == KindLost
 				}
 				return hasRoom()
 			})
@@ -113,6 +113,9 @@ func (l *Log) ReadBatch(query *Query) (batch Batch, err error) {
 	}
 	if query.Start == StartOldest {
 		batch.Gap = GapNone
+	}
+	if hasLostEntry {
+		batch.Gap = cmp.Or(batch.Gap, GapMissing)
 	}
 	batch.LagCount = l.Tail - min(next.Index, l.Tail)
 	return batch, err
@@ -149,8 +152,8 @@ func (l *Log) findStart(query *Query) (index uint64, gap Gap, err error) {
 
 // selectsEntry accepts the keys under q.Prefix, and the purges that cover any such key.
 func (q *Query) selectsEntry(entry *Entry) bool {
-	if entry.Kind == KindErased || q.Prefix == "" {
-		return entry.Kind != KindErased
+	if isBlank := entry.IsBlank(); isBlank || q.Prefix == "" {
+		return !isBlank
 	}
 	name := entry.Key.GetObjectKey().Name
 	return strings.HasPrefix(name, q.Prefix) || (entry.Kind == KindPurge && strings.HasPrefix(q.Prefix, name))

@@ -85,12 +85,12 @@ func (tx *transaction) appendToFeed(row *recordRow, record *object.Record) error
 		}
 	}
 	entry.Origin, _ = tx.describeCommand()
-	if target.CombinesEntries {
-		tx.feeds.combineEntry(target, &entry)
-	} else {
+	if !target.CombinesEntries {
 		tx.appendFeedEntry(target, entry)
+		return nil
 	}
-	return nil
+	tx.feeds.combineEntry(target, &entry)
+	return tx.erasePurgedDelete(row, &entry)
 }
 
 func (tx *transaction) appendFeedEntry(target *openFeed, entry feed.Entry) {

@@ -11,9 +11,10 @@ import (
 
 // commandEntry is the change that the current command has made to one record.
 type commandEntry struct {
-	target *openFeed
-	entry  feed.Entry
-	before *feed.Entry // The state before the command; nil unless entry is a feed.KindEdit.
+	target   *openFeed
+	entry    feed.Entry
+	before   *feed.Entry // The state before the command; nil unless entry is a feed.KindEdit.
+	isPurged bool        // See erasePurgedDelete.
 }
 
 // combineEntry adds entry to the change of its record. f.previous must hold the row that a feed.KindEdit replaces.
@@ -50,6 +51,8 @@ func (tx *transaction) appendCommandEntries() (err error) {
 		delete(feeds.commandIndexes, change.entry.Key)
 		switch {
 		case err != nil, change.entry.Kind == feed.KindEdit && change.entry.Changed == 0:
+		case change.isPurged:
+			tx.appendFeedEntry(change.target, feed.Entry{Kind: feed.KindLost})
 		case change.target.Withholding.IsActive():
 			err = tx.appendOrWithhold(change)
 		default:

@@ -44,6 +44,8 @@ type EraseFeedEntries struct {
 	ID        uint64
 	Positions []uint64
 	ErasedEnd uint64 // See feed.State. Only the last command of a scan sets it.
+	// LacksPurge says that the feed may have no entry for the purge. A removal then becomes a feed.KindLost.
+	LacksPurge bool
 }
 
 // RecordDelivery stores the progress of a notification target in the feed with the given ID. It has no result.
@@ -71,7 +73,10 @@ func (*AdvanceFeeds) GetClusterVersion() release.ClusterVersion { return release
 func (*TrimFeed) GetClusterVersion() release.ClusterVersion { return release.VersionSettledKeys }
 
 // GetClusterVersion implements release.VersionedCommand.
-func (*EraseFeedEntries) GetClusterVersion() release.ClusterVersion {
+func (c *EraseFeedEntries) GetClusterVersion() release.ClusterVersion {
+	if c.LacksPurge {
+		return release.VersionRecoveryRules
+	}
 	return release.VersionSettledKeys
 }
 
@@ -161,7 +166,10 @@ func (c *EraseFeedEntries) apply(tx *transaction) (any, error) {
 		var entries []byte
 		err = page.VisitEntries(page.Start, func(position uint64, entry *feed.Entry) bool {
 			if _, isErased := slices.BinarySearch(positions, position); isErased {
-				*entry = feed.Entry{}
+				isRemoval := entry.Kind == feed.KindDelete || entry.Kind == feed.KindPurge
+				if *entry = (feed.Entry{}); c.LacksPurge && isRemoval {
+					entry.Kind = feed.KindLost
+				}
 			}
 			entries = codec.Append(entries, entry)
 			return true

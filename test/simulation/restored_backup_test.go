@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"errors"
-	"fmt"
 	"net/http"
 	"slices"
 	"testing"
@@ -62,7 +61,7 @@ func TestRestoredShardErasesPurgedNamesFromItsFeed(t *testing.T) {
 		const a, b = topology.ClusterA, topology.ClusterB
 		reader := bucketFixture{f.deployment, f.makeWorkloadOptions("", nil).Client}
 		f.setFeed("simulation", true)
-		purged := f.putObject("alice/diagnosis.pdf", 10)
+		purged, kept := f.putObject("alice/diagnosis.pdf", 10), f.putObject("bob/photo.jpg", 10)
 		hasPurgedName := func() bool {
 			return slices.ContainsFunc(reader.readChanges(b).Events, func(event feed.Event) bool { return event.Key == purged.name })
 		}
@@ -73,15 +72,16 @@ func TestRestoredShardErasesPurgedNamesFromItsFeed(t *testing.T) {
 		if hasPurgedName() {
 			f.t.Fatalf("the feed of cluster b has key %q before the restore, expected its erasure", purged.name)
 		}
+		later := f.putObject("alice/later.pdf", 10)
 		restoreFiles()
 		f.startAndRestoreShards(b)
 		require.NoError(f.t, f.waitUntilReplicated())
 		f.runCompact()
-		var violation error
 		if hasPurgedName() {
-			violation = fmt.Errorf("the feed of cluster b has the purged key %q after compact, expected its erasure", purged.name)
+			f.t.Errorf("the feed of cluster b has the purged key %q after compact, expected its erasure", purged.name)
 		}
-		knownbug.ExpectFailure(f.t, "operator11-02", violation)
+		// The marker stands for the erased delete.
+		reader.requireEvents(b, "", "reconcile", "put "+kept.name+" replication", "put "+later.name+" replication")
 	})
 }
 

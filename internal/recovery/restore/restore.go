@@ -120,7 +120,7 @@ func (r *reconciler) Run(ctx context.Context) {
 	ctx = scheduler.WithClass(ctx, scheduler.ClassRepair)
 	r.writer, r.readablePacks = r.NewPackWriter(r.options.Packs, r.incarnation), map[uint64]bool{}
 	stages := []func(context.Context) (isDone bool, err error){
-		r.applyCollectedDeletes, r.deletePurgedCopies, r.adoptStableVersion, r.replaceLostBodies, r.awaitPeerWrites, r.releaseLostHeldCopies, r.finishRestore,
+		r.applyCollectedDeletes, r.deletePurgedCopies, r.erasePurgedFeedEntries, r.adoptStableVersion, r.replaceLostBodies, r.awaitPeerWrites, r.releaseLostHeldCopies, r.finishRestore,
 	}
 	for len(stages) > 0 && ctx.Err() == nil {
 		switch isDone, err := stages[0](ctx); {

@@ -65,10 +65,12 @@ func (w *worker) shipObject(ctx context.Context, s *shipment) (*object.Record, s
 	s.readEpoch = w.Shard.GetEpoch()
 	// The entry may have waited long, so ask again before any byte is read.
 	record, err := w.Shard.GetRecord(s.key)
-	if err != nil || record == nil {
+	if err != nil {
 		return nil, 0, err
 	}
-	s.watch, s.isPinned = nil, false
+	if s.watch, s.isPinned = nil, false; record == nil {
+		return nil, 0, w.shipEditSuccessors(ctx, s)
+	}
 	defer w.beginVersionTransfer(s, record)()
 	if s.isPinned || !record.Content.IsInline() {
 		var stopWatch func()

@@ -7,7 +7,7 @@ import (
 	"github.com/epochstore/epochstore/internal/release"
 )
 
-//msgp:ignore editKind
+//msgp:ignore editKind editSeries
 
 // A key edit is redundant if no version depends on it, whatever drains in. Each cluster removes such edits on its own, and both derive the same records.
 //
@@ -96,24 +96,35 @@ func (v view) isFoundEdited(key object.Key, edit *keyEdit) (bool, error) {
 	return row.Record.GetPosition() == edit.Found && !lacksEdit, nil
 }
 
-// removeRedundantEdits removes the redundant ones of edits, which belong to the object key, and returns the others. An edit stays while it has
-// a dirty entry. If isLastNew is set, the last of edits has no row yet. It then takes over an unclaimed entry, whose position is returned.
+// editSeries is equal for the key edits of which a later one overwrites an earlier one in its run.
+type editSeries struct {
+	kind      editKind
+	registers object.Registers
+}
+
+func (e *keyEdit) getSeries() editSeries { return editSeries{e.getKind(), e.getEditedRegisters()} }
+
+// iterateRedundant yields each redundant one of edits with the edit that overwrites it, latest first.
+func (edits keyEdits) iterateRedundant(yield func(edit, successor *keyEdit) bool) {
+	successors := map[editSeries]*keyEdit{}
+	for index, edit := range slices.Backward(edits) {
+		successor := successors[edit.getSeries()]
+		successors[edit.getSeries()] = edit
+		isOverwritten := successor != nil && edit.getRunStart() != object.Version{} && successor.followsInRun(edit.Version)
+		if isOverwritten && (!edit.writesACL() || edits.isRestrictionImplied(index)) && !yield(edit, successor) {
+			return
+		}
+	}
+}
+
+// removeRedundantEdits removes the redundant ones of edits, which belong to the object key, and returns the others. An edit stays while it is in the dirty list.
+// If isLastNew is set, the last of edits has no row yet. It then takes over an unclaimed entry, whose position is returned. For a deferred entry, see ListEditSuccessors.
 func (tx *transaction) removeRedundantEdits(key object.Key, edits keyEdits, isLastNew bool) (_ keyEdits, dirtyPosition uint64, err error) {
 	if !tx.state.hasLifetimeIndexes() || len(edits) < 2 {
 		return edits, 0, nil
 	}
-	type successorKey struct {
-		kind      editKind
-		registers object.Registers
-	}
-	successors, isRemoved := map[successorKey]*keyEdit{}, map[*keyEdit]bool{}
-	for index, edit := range slices.Backward(edits) {
-		name := successorKey{edit.getKind(), edit.getEditedRegisters()}
-		successor := successors[name]
-		successors[name] = edit
-		if successor == nil || edit.getRunStart() == (object.Version{}) || !successor.followsInRun(edit.Version) || (edit.writesACL() && !edits.isRestrictionImplied(index)) {
-			continue
-		}
+	isRemoved := map[*keyEdit]bool{}
+	for edit, successor := range edits.iterateRedundant {
 		if successor.Found != edit.Found {
 			if isEdited, err := tx.getView().isFoundEdited(key, successor); err != nil {
 				return nil, 0, err
@@ -122,15 +133,13 @@ func (tx *transaction) removeRedundantEdits(key object.Key, edits keyEdits, isLa
 			}
 		}
 		var row recordRow
-		if err := row.loadStored(tx.batch, edit.MakeKey(key)); err != nil {
-			return nil, 0, err
-		}
-		hasEntry, err := tx.hasDirtyEntry(row.DirtyPosition)
-		if hasEntry && isLastNew && successor == edits[len(edits)-1] && row.DirtyPosition >= tx.state.Claimed {
-			hasEntry, dirtyPosition = false, row.DirtyPosition
+		err := row.loadStored(tx.batch, edit.MakeKey(key))
+		isInDirtyList := row.DirtyPosition >= tx.state.Dirty.Head
+		if err == nil && isLastNew && successor == edits[len(edits)-1] && row.DirtyPosition >= tx.state.Claimed {
+			isInDirtyList, dirtyPosition = false, row.DirtyPosition
 			err = tx.rewriteDirty(dirtyPosition, func(entry *DirtyEntry) { entry.Key = successor.MakeKey(key) })
 		}
-		if err == nil && !hasEntry {
+		if err == nil && !isInDirtyList {
 			isRemoved[edit], err = true, tx.removeKeyEdit(row.key)
 			tx.buffers.editCache.discardRows()
 		}
@@ -141,13 +150,27 @@ func (tx *transaction) removeRedundantEdits(key object.Key, edits keyEdits, isLa
 	return slices.DeleteFunc(edits, func(edit *keyEdit) bool { return isRemoved[edit] }), dirtyPosition, nil
 }
 
-// hasDirtyEntry reports whether the entry at position is in the dirty list or is deferred.
-func (tx *transaction) hasDirtyEntry(position uint64) (found bool, err error) {
-	found = position >= tx.state.Dirty.Head
-	for priority := Priority(0); priority < PriorityCount && position > 0 && tx.state.DeferredCount > 0 && !found && err == nil; priority++ {
-		_, found, err = tx.batch.Get(appendPositionKey(nil, priority.getPrefix(), position))
+// ListEditSuccessors returns the key edits that may have made the record of key redundant, if that is a key edit without a row.
+// Its deferred entry is shipped once they are.
+func (s *Shard) ListEditSuccessors(key object.Key) (successors []Offer, err error) {
+	name, isKeyEdit := key.ParseKeyEdit()
+	if !isKeyEdit {
+		return nil, nil
 	}
-	return found, err
+	source, release, err := s.openSnapshot()
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	edits, _, err := source.listKeyEdits(key.GetObjectKey())
+	kind, isListed := (&keyEdit{KeyEdit: name}).getKind(), map[editSeries]bool{}
+	for _, edit := range slices.Backward(edits) {
+		if edit.getKind() == kind && edit.followsInRun(name.Version) && !isListed[edit.getSeries()] {
+			isListed[edit.getSeries()] = true
+			successors = append(successors, Offer{Key: edit.MakeKey(key.GetObjectKey()), Record: edit.record})
+		}
+	}
+	return successors, err
 }
 
 // coalesceKeyEdit gives edit, which is about to be stored, its run, and removes the key edits that it makes redundant.

@@ -277,3 +277,30 @@ func TestRemovedPendingVersionIsNoTargetInALongHistory(t *testing.T) {
 		t.Errorf("the current version is %v, expected the tag of the edit", current)
 	}
 }
+
+func TestWaitingKeyEditsAreBoundedInBothClusters(t *testing.T) {
+	link := newTestLink(t)
+	link.a.uploadPublicVersion()
+	link.finishMaintenance()
+	link.a.write(&Write{Operation: OperationPut, Versioning: VersioningEnabled, Record: makeInlineRecord("body")}, []byte("body"))
+	link.a.run(&AdvanceEpoch{Epoch: 3})
+	for index := range 4 * maxPendingVersionCount {
+		link.a.editCurrentTags(fmt.Sprint(index))
+		merge := link.a.readKeyUnit().merge // It defers every entry, and carries no body.
+		merge.Units = []Unit{{End: len(merge.Offers)}}
+		link.b.run(&merge)
+	}
+	edits, _, err := link.a.getView().listKeyEdits(testKey)
+	require.NoError(t, err)
+	if pendingCount := len(require.Value(link.b.getView().loadPending(testKey)).Offers); len(edits) != 1 || pendingCount == 0 || pendingCount > maxPendingVersionCount {
+		t.Fatalf("the key has %d key edits and %d pending offers, expected 1 and 1 to %d", len(edits), pendingCount, maxPendingVersionCount)
+	}
+	for _, entry := range link.a.listBacklog() {
+		if require.Value(link.a.GetRecord(entry.Key)) != nil {
+			continue
+		}
+		if successors := require.Value(link.a.ListEditSuccessors(entry.Key)); len(successors) != 1 || successors[0].Key != edits[0].MakeKey(testKey) {
+			t.Fatalf("the entry of %q has the successors %v, expected the last edit", entry.Key.Name, successors)
+		}
+	}
+}

@@ -110,7 +110,8 @@ func (d *deployment) startCluster(endpoint *transport.Transport) *cluster {
 	})
 	maintainer := maintenance.Start(maintenance.Options{
 		Host: host, Control: client, GetConfiguration: client.GetConfiguration, GetStableVersion: replicator.GetStableVersion,
-		ArePackDisksFull: packs.IsFull, CanRelieveLowSpace: func(uint64) bool { return false }, Scheduler: nodeScheduler, Now: time.Now, Logger: logger,
+		ArePackDisksFull: packs.IsFull, IsFreeingUrgent: func() bool { return false }, NeedsEviction: func(*multiraft.Group) bool { return false },
+		Scheduler: nodeScheduler, Now: time.Now, Logger: logger,
 	})
 	replicas := []topology.NodeID{id}
 	host.SetGroups([]multiraft.Assignment{{Replicas: replicas, InitialReplicas: replicas}})

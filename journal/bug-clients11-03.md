@@ -1,10 +1,9 @@
 # clients11-03: `drain undo` restores keys that were deleted in the source of an import
 
 - Class: WRONG
-- State: open
+- State: fixed
 - Found by: independent test of the clients
 - Test: `TestUndoRestoresNoKeyThatWasDeletedBeforeItsImport` (test/migration)
-- Known issue: `drain undo` also restores each key whose imported delete marker was unshipped at the failover, however long ago the source had deleted it. A public policy then serves it.
 
 Twenty keys beneath delete markers were imported from MinIO while the link was cut. After a failover and the drain, `drain undo` restored all of them beside the one key that a user had deleted,
 and the bucket's policy served them anonymously, in 2 of 2 runs. If the import had shipped before the failover, it restored only the user's key.
@@ -13,3 +12,5 @@ and the bucket's policy served them anonymously, in 2 of 2 runs. If the import h
 beneath it for content from before the failover, because it has the epoch of the import.
 
 The test does the same with one key.
+
+**Fix.** `FindUndoSource` ends its search at an imported delete marker, held or not. This is a read, so it also covers markers that an older release has held, and no format changes.

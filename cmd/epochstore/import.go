@@ -159,7 +159,11 @@ func formatImports(statuses []importer.Status) string {
 			fmt.Fprintf(&details, "The import into %s is retrying: %q\n", status.Bucket, status.LastError)
 		}
 		for _, failure := range status.Failures {
-			fmt.Fprintf(&details, "Key %q of %s: %q\n", failure.Key, status.Bucket, failure.Reason)
+			if failure.Key == "" {
+				fmt.Fprintf(&details, "The import into %s has failed: %q\n", status.Bucket, failure.Reason)
+			} else {
+				fmt.Fprintf(&details, "Key %q of %s: %q\n", failure.Key, status.Bucket, failure.Reason)
+			}
 		}
 	}
 	return text.String() + details.String()

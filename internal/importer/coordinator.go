@@ -2,6 +2,7 @@ package importer
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -117,24 +118,64 @@ func (s *Service) runPass(ctx context.Context, configuration *control.Configurat
 	return c.commitCheckpoints(ctx, pass)
 }
 
+// keyReader is a listing or a checkedListing.
+type keyReader interface {
+	readKeys(ctx context.Context) ([]sourceKey, error)
+	isComplete() bool
+}
+
 // dispatchBatches lists the source after cursor, and closes batches at the end of the listing.
 func (c *coordinator) dispatchBatches(ctx context.Context, cursor string) {
-	for list := c.source.openListing("", cursor, pageLength); !list.isAtEnd; {
+	var list keyReader = c.source.openListing("", cursor, pageLength)
+	if c.id.kind == control.ImportComparison {
+		list = c.source.openCheckedListing(cursor)
+	}
+	var failure error
+	for !list.isComplete() && failure == nil && ctx.Err() == nil {
 		keys, err := list.readKeys(ctx)
-		if err != nil && c.waitAfterError(ctx, fmt.Errorf("list the source: %w", err)) != nil {
+		if errors.Is(err, errSourceInconsistent) {
+			failure = err
+		} else if err != nil && c.waitAfterError(ctx, fmt.Errorf("list the source: %w", err)) != nil {
 			return
 		}
 		for keys := range slices.Chunk(keys, batchLength) {
-			if c.dispatchBatch(ctx, keys) != nil {
+			if last := &keys[len(keys)-1]; !last.IsUnlisted {
+				cursor = last.Name
+			}
+			if c.dispatchBatch(ctx, keys, cursor) != nil {
 				return
 			}
 		}
 	}
+	if failure == nil && c.id.kind == control.ImportComparison {
+		failure = c.recheckSettings(ctx)
+	}
+	if ctx.Err() != nil || (failure != nil && c.dispatchFailure(ctx, cursor, failure) != nil) {
+		return
+	}
 	close(c.batches)
 }
 
-func (c *coordinator) dispatchBatch(ctx context.Context, keys []sourceKey) error {
-	next := &batch{lastKey: keys[len(keys)-1].Name, done: make(chan struct{})}
+// recheckSettings repeats the check of the opening until the source answers, because its settings may have changed since.
+func (c *coordinator) recheckSettings(ctx context.Context) error {
+	for {
+		err := c.source.checkSettings(ctx, c.bucket)
+		if err == nil || errors.Is(err, errUnsupported) || c.waitAfterError(ctx, err) != nil {
+			return err
+		}
+	}
+}
+
+// dispatchFailure counts a failure of the whole source, so that the import cannot be closed.
+func (c *coordinator) dispatchFailure(ctx context.Context, cursor string, cause error) error {
+	failure := control.ImportFailure{Reason: truncateText(fmt.Sprintf("source bucket %q: %v", c.source.Bucket, cause))}
+	last := &batch{lastKey: cursor, counts: control.ImportCounts{FailedCount: 1, Failures: []control.ImportFailure{failure}}, done: make(chan struct{})}
+	close(last.done)
+	return c.enqueueBatch(ctx, last)
+}
+
+func (c *coordinator) dispatchBatch(ctx context.Context, keys []sourceKey, cursor string) error {
+	next := &batch{lastKey: cursor, done: make(chan struct{})}
 	if c.id.kind == control.ImportCount {
 		next.counts = countKeys(keys)
 		close(next.done)
@@ -143,6 +184,10 @@ func (c *coordinator) dispatchBatch(ctx context.Context, keys []sourceKey) error
 	} else {
 		c.workers.Go(func() { c.runBatch(ctx, node, next, keys) })
 	}
+	return c.enqueueBatch(ctx, next)
+}
+
+func (c *coordinator) enqueueBatch(ctx context.Context, next *batch) error {
 	select {
 	case c.batches <- next:
 		return nil

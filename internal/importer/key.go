@@ -11,6 +11,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/base/wait"
 	"github.com/epochstore/epochstore/internal/gateway"
+	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/s3"
 	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/shard"
@@ -35,6 +36,8 @@ const (
 	OutcomeSkipped   Outcome = "skipped"   // A user's write or delete has precluded or replaced its import.
 	OutcomeFailed    Outcome = "failed"    // It cannot be read or represented, and nothing of it is stored.
 	OutcomeDifferent Outcome = "different" // Its imported versions are not those that the source lists now.
+
+	outcomeAbsent Outcome = "absent" // The source does not have it. No report shows it.
 )
 
 // KeyReport is the result of comparing one key of the source.
@@ -71,6 +74,17 @@ func retryWithBackoff(ctx context.Context, attempt func() error) error {
 	}
 }
 
+// retryWhileUnavailable is retryWithBackoff for one request, so that a throttled one does not discard the downloads of its key.
+func retryWhileUnavailable(ctx context.Context, request func() error) (err error) {
+	_ = retryWithBackoff(ctx, func() error { // err has the result.
+		if err = request(); errors.Is(err, errSourceUnavailable) {
+			return err
+		}
+		return nil
+	})
+	return err
+}
+
 // job is what the work on one import needs.
 type job struct {
 	*Service
@@ -86,7 +100,7 @@ func (j *job) reconcileKey(ctx context.Context, key *sourceKey) (report KeyRepor
 		report, err = j.attemptKey(ctx, key)
 		return err
 	})
-	if ctx.Err() == nil && (errors.Is(err, errUnsupported) || errors.Is(err, errSourceFailed) || errors.Is(err, gateway.ErrETagMismatch)) {
+	if ctx.Err() == nil && (errors.Is(err, errUnsupported) || errors.Is(err, errSourceFailed) || errors.Is(err, errSourceInconsistent) || errors.Is(err, gateway.ErrETagMismatch)) {
 		report = compareKey(j.bucket, key, &shard.ImportState{})
 		report.Outcome, report.Reason, err = OutcomeFailed, err.Error(), nil
 	}
@@ -97,6 +111,11 @@ func (j *job) attemptKey(ctx context.Context, key *sourceKey) (report KeyReport,
 	if len(key.Name) > s3.MaxKeyLength || !utf8.ValidString(key.Name) {
 		return report, fmt.Errorf("%w: the key is not at most %d bytes of UTF-8", errUnsupported, s3.MaxKeyLength)
 	}
+	if err := j.source.resolveHistory(ctx, key); err != nil {
+		return report, err
+	} else if len(key.Versions) == 0 { // ListObjectsV2 has named a key that does not exist.
+		return KeyReport{Key: key.Name, Outcome: outcomeAbsent, Versions: []VersionReport{}}, nil
+	}
 	isDraining := j.options.Control.GetConfiguration().HasUndrainedEpoch()
 	keyImport, err := j.options.Gateway.BeginImport(ctx, j.bucket, key.Name)
 	if err != nil {
@@ -106,11 +125,18 @@ func (j *job) attemptKey(ctx context.Context, key *sourceKey) (report KeyReport,
 	if keyImport.State.HasRecord {
 		if report = compareKey(j.bucket, key, &keyImport.State); report.IsFailure() && isDraining {
 			return report, errDraining
+		} else if report.IsFailure() {
+			return j.compareListedAlone(ctx, report, &keyImport.State)
 		}
 		return report, nil
 	}
 	if len(key.Versions) > shard.MaxImportedVersionCount {
 		return report, fmt.Errorf("%w: the key has more than %d versions", errUnsupported, shard.MaxImportedVersionCount)
+	}
+	if j.bucket.IsVersioned() {
+		if err := j.source.checkCurrentVersion(ctx, key); err != nil {
+			return report, err
+		}
 	}
 	for _, version := range slices.Backward(key.Versions) {
 		if err := j.addVersion(ctx, keyImport, key.Name, version); err != nil {
@@ -119,6 +145,16 @@ func (j *job) attemptKey(ctx context.Context, key *sourceKey) (report KeyReport,
 	}
 	// After ErrPreconditionFailed, the next attempt finds the record.
 	return KeyReport{Key: key.Name, Outcome: OutcomeImported}, keyImport.Commit(scheduler.WithClass(ctx, j.class))
+}
+
+// compareListedAlone repeats the comparison that gave report with a listing of that key alone, because a page of the bucket may have omitted some of its versions.
+func (j *job) compareListedAlone(ctx context.Context, report KeyReport, state *shard.ImportState) (KeyReport, error) {
+	key, err := j.source.findKey(ctx, report.Key)
+	if err != nil || len(key.Versions) <= len(report.Versions) {
+		return report, err
+	}
+	err = j.source.resolveHistory(ctx, &key)
+	return compareKey(j.bucket, &key, state), err
 }
 
 func (j *job) addVersion(ctx context.Context, keyImport *gateway.KeyImport, name string, version sourceVersion) error {
@@ -149,6 +185,9 @@ func compareKey(bucket gateway.Bucket, key *sourceKey, state *shard.ImportState)
 		report.Versions = append(report.Versions, pair)
 	}
 	switch {
+	case len(unmatched) == 0 && lacksUnremovedVersions(key, state):
+		report.Outcome = OutcomeDifferent
+		report.Reason = fmt.Sprintf("%d of the source's %d versions are here, and users have not removed all of the others", len(state.Versions), len(key.Versions))
 	case len(state.Versions) == 0:
 		report.Outcome = OutcomeSkipped
 	case len(unmatched) > 0 || (len(state.Versions) < len(key.Versions) && !state.MayLackVersions):
@@ -158,6 +197,40 @@ func compareKey(bucket gateway.Bucket, key *sourceKey, state *shard.ImportState)
 		report.Outcome = OutcomeChanged
 	}
 	return report
+}
+
+// lacksUnremovedVersions reports whether key has been imported, and one of its versions is neither in state nor removed by a user.
+func lacksUnremovedVersions(key *sourceKey, state *shard.ImportState) bool {
+	removals := state.Removals
+	if removals == nil || len(state.Versions) == len(key.Versions) || (len(state.Versions) == 0 && !removals.HasImported) {
+		return false
+	}
+	anchor, stored, isRemoved := removals.Imported, map[object.Version]*shard.ImportedVersion{}, map[object.Version]bool{}
+	for index := range state.Versions {
+		anchor = state.Versions[index].Info.Version
+		stored[anchor] = &state.Versions[index]
+	}
+	for _, version := range removals.Versions {
+		isRemoved[version] = true
+	}
+	// Each position of anchor among the source's versions gives all of them a sequence number.
+	for anchorIndex := range key.Versions {
+		accountedCount, storedCount := 0, 0
+		for index := range key.Versions {
+			version := &key.Versions[index]
+			expected := object.Version{Epoch: anchor.Epoch, Sequence: anchor.Sequence + uint64(anchorIndex) - uint64(index)}
+			if imported := stored[expected]; imported != nil && version.isImportedAs(imported) {
+				storedCount++
+			} else if !isRemoved[expected] && (version.ID != nullVersionID || !removals.ReplacesNull) {
+				break
+			}
+			accountedCount++
+		}
+		if accountedCount == len(key.Versions) && storedCount == len(stored) {
+			return false
+		}
+	}
+	return true
 }
 
 func (v *sourceVersion) isImportedAs(imported *shard.ImportedVersion) bool {

@@ -3,6 +3,8 @@ package importer
 import (
 	"context"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
@@ -117,20 +119,14 @@ func (s *Service) checkSource(ctx context.Context, bucket gateway.Bucket, descri
 		return err
 	}
 	defer candidate.client.CloseIdleConnections()
-	var isVersioned, hasObjectLock bool
-	err = retryWithBackoff(ctx, func() (err error) {
-		if isVersioned, hasObjectLock, err = candidate.readSettings(ctx); err == nil {
-			_, err = candidate.openListing("", "", keyPageLength).readKeys(ctx)
+	err = retryWithBackoff(ctx, func() error {
+		if err := candidate.checkSettings(ctx, bucket); err != nil {
+			return err
 		}
-		return err
+		return candidate.checkListings(ctx)
 	})
-	switch {
-	case err != nil:
+	if err != nil {
 		return fmt.Errorf("source bucket %q: %w", description.Bucket, err)
-	case hasObjectLock:
-		return fmt.Errorf("source bucket %q has object lock, whose retentions and legal holds an import cannot keep", description.Bucket)
-	case isVersioned && !bucket.IsVersioned():
-		return fmt.Errorf("source bucket %q has versions; enable versioning on bucket %q first", description.Bucket, bucket.Name)
 	}
 	return nil
 }
@@ -156,12 +152,16 @@ func (s *Service) handleReport(ctx context.Context, _ topology.NodeID, request R
 		return page, err
 	}
 	var keys []sourceKey
-	for list := j.source.openListing("", request.StartAfter, pageLength); len(keys) == 0 && !list.isAtEnd && err == nil; {
-		err = retryWithBackoff(ctx, func() (err error) {
-			keys, err = list.readKeys(ctx)
+	list := j.source.openCheckedListing(request.StartAfter)
+	for isListed := false; !isListed && !list.isComplete() && err == nil; {
+		err = retryWithBackoff(ctx, func() error {
+			read, err := list.readKeys(ctx)
+			keys, isListed = append(keys, read...), len(read) > 0 && !read[0].IsUnlisted
 			return err
 		})
 	}
+	keys = slices.DeleteFunc(keys, func(key sourceKey) bool { return key.Name <= request.StartAfter })
+	slices.SortFunc(keys, func(x, y sourceKey) int { return strings.Compare(x.Name, y.Name) })
 	if err == nil {
 		page.Keys, err = j.reconcileKeys(ctx, keys)
 	}
@@ -170,5 +170,6 @@ func (s *Service) handleReport(ctx context.Context, _ topology.NodeID, request R
 			page.Keys[index], err = j.reconcileKey(ctx, &keys[index])
 		}
 	}
+	page.Keys = slices.DeleteFunc(page.Keys, func(report KeyReport) bool { return report.Outcome == outcomeAbsent })
 	return page, err
 }

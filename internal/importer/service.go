@@ -188,7 +188,7 @@ func (s *Service) handleBatch(ctx context.Context, _ topology.NodeID, request ba
 		if report.IsFailure() {
 			failure := control.ImportFailure{Key: truncateText(report.Key), Reason: truncateText(report.Reason)}
 			counts.Add(control.ImportCounts{FailedCount: 1, Failures: []control.ImportFailure{failure}})
-		} else if report.Outcome != OutcomeImported {
+		} else if report.Outcome == OutcomeChanged || report.Outcome == OutcomeSkipped {
 			counts.ChangedCount++
 		}
 	}
@@ -223,8 +223,11 @@ func (s *Service) getKeyWeight(ctx context.Context) int64 {
 }
 
 func countKeys(keys []sourceKey) control.ImportCounts {
-	counts := control.ImportCounts{KeyCount: int64(len(keys))}
+	var counts control.ImportCounts
 	for _, key := range keys {
+		if len(key.Versions) > 0 {
+			counts.KeyCount++
+		}
 		for _, version := range key.Versions {
 			counts.VersionCount++
 			counts.ByteCount += version.Size

@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -18,6 +19,8 @@ import (
 	"github.com/minio/minio-go/v7/pkg/signer"
 
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/controlrpc"
+	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/network/pki"
 )
 
@@ -33,7 +36,11 @@ var (
 	errSourceUnavailable = errors.New("the source is unavailable") // It is retried without limit, because it says nothing about the key.
 	errSourceFailed      = errors.New("the source failed")         // It is retried maxAttemptCount times.
 	errUnsupported       = errors.New("cannot be imported")        // It is reported.
+	// errSourceInconsistent ends a pass with a failure, because its listing may have omitted keys.
+	errSourceInconsistent = errors.New("the source is inconsistent")
 )
+
+var errOtherDocument = fmt.Errorf("%w: its response is not the requested document", errSourceFailed)
 
 // source reads one bucket of another S3 store. It uses the signer and the documents of minio-go. That
 // library's Client can neither resume a listing of versions at a key nor read the ACL of a version.
@@ -41,6 +48,8 @@ type source struct {
 	control.ImportSource
 	secret string
 	client *http.Client
+	// isEpochstore is set by a response of another deployment, whose dates need not be in the order of its versions.
+	isEpochstore atomic.Bool
 }
 
 func newSource(description control.ImportSource, secretsKey *pki.SecretsKey) (*source, error) {
@@ -65,13 +74,13 @@ func newSource(description control.ImportSource, secretsKey *pki.SecretsKey) (*s
 	}}, nil
 }
 
-// sendGet returns a successful response for the object key, or for the bucket if key is empty. The caller closes its body.
-func (s *source) sendGet(ctx context.Context, key string, query url.Values) (*http.Response, error) {
+// sendRequest returns a successful response for the object key, or for the bucket if key is empty. The caller closes its body.
+func (s *source) sendRequest(ctx context.Context, method, key string, query url.Values) (*http.Response, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	body := &responseBody{timer: time.AfterFunc(sourceTimeout, cancel), cancel: cancel}
 	defer body.timer.Stop()
 	address := s.Endpoint + s3utils.EncodePath("/"+s.Bucket+"/"+key) + "?" + s3utils.QueryEncode(query)
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
+	request, err := http.NewRequestWithContext(ctx, method, address, nil)
 	if err != nil {
 		cancel()
 		return nil, fmt.Errorf("%w: %w", errUnsupported, err)
@@ -83,11 +92,39 @@ func (s *source) sendGet(ctx context.Context, key string, query url.Values) (*ht
 		return nil, fmt.Errorf("%w: %w", errSourceUnavailable, errors.Unwrap(err)) // Without the URL, which has the key.
 	}
 	body.body, response.Body = response.Body, body
+	if err := s.checkReplicationState(response.Header); err != nil {
+		return nil, errors.Join(err, body.Close())
+	}
 	if response.StatusCode == http.StatusOK || response.StatusCode == http.StatusPartialContent {
 		return response, nil
 	}
 	defer body.Close()
 	return nil, convertRefusal(response)
+}
+
+// checkReplicationState refuses a response of another deployment that may lack some of its acknowledged writes.
+func (s *source) checkReplicationState(headers http.Header) error {
+	switch role := headers.Get("X-Epochstore-Role"); {
+	case headers.Get("X-Epochstore-Undrained") == "true":
+		return fmt.Errorf("%w: it has an undrained epoch, so it may lack acknowledged writes; wait for its drain", errSourceUnavailable)
+	case role == string(controlrpc.RolePrimary):
+		s.isEpochstore.Store(true)
+	case role != "":
+		return fmt.Errorf("%w: its role is %.20q, so it may lack acknowledged writes; the endpoint must reach its primary", errSourceUnavailable, role)
+	}
+	return nil
+}
+
+// getRefusalStatus returns the status of the source's response that caused err, or zero.
+func getRefusalStatus(err error) int {
+	refusal, _ := errors.AsType[minio.ErrorResponse](err)
+	return refusal.StatusCode
+}
+
+// isNotImplemented reports whether err says that the source lacks an operation.
+func isNotImplemented(err error) bool {
+	status := getRefusalStatus(err)
+	return status == http.StatusNotImplemented || status == http.StatusMethodNotAllowed
 }
 
 func convertRefusal(response *http.Response) error {
@@ -107,7 +144,7 @@ func convertRefusal(response *http.Response) error {
 
 // readDocument decodes the XML response to a GET into document.
 func (s *source) readDocument(ctx context.Context, key string, query url.Values, document any) error {
-	response, err := s.sendGet(ctx, key, query)
+	response, err := s.sendRequest(ctx, http.MethodGet, key, query)
 	if err != nil {
 		return err
 	}
@@ -117,7 +154,7 @@ func (s *source) readDocument(ctx context.Context, key string, query url.Values,
 		return err
 	}
 	if err := xml.Unmarshal(encoded, document); err != nil {
-		return fmt.Errorf("%w: decode its response: %w", errSourceFailed, err)
+		return fmt.Errorf("%w: %w", errOtherDocument, err)
 	}
 	return nil
 }
@@ -146,15 +183,20 @@ func (b *responseBody) Close() error {
 	return b.body.Close()
 }
 
-// readSettings returns whether the source's bucket has ever had versioning, and whether it has object lock.
-func (s *source) readSettings(ctx context.Context) (isVersioned, hasObjectLock bool, err error) {
+// checkSettings fails with errUnsupported unless the source shows that its bucket has no object lock, and no versions that bucket cannot store.
+func (s *source) checkSettings(ctx context.Context, bucket gateway.Bucket) error {
 	var versioning minio.BucketVersioningConfiguration
 	if err := s.readDocument(ctx, "", url.Values{"versioning": {""}}, &versioning); err != nil {
-		return false, false, err
+		return err
 	}
 	var lock struct{ ObjectLockEnabled string }
-	if err := s.readDocument(ctx, "", url.Values{"object-lock": {""}}, &lock); err != nil && !errors.Is(err, errUnsupported) {
-		return false, false, err
+	switch err := s.readDocument(ctx, "", url.Values{"object-lock": {""}}, &lock); {
+	case err != nil && getRefusalStatus(err) != http.StatusNotFound && !isNotImplemented(err):
+		return fmt.Errorf("read its object lock configuration, which needs s3:GetBucketObjectLockConfiguration: %w", err)
+	case lock.ObjectLockEnabled == "Enabled":
+		return fmt.Errorf("%w: it has object lock, whose retentions and legal holds an import cannot keep", errUnsupported)
+	case versioning.Status != "" && !bucket.IsVersioned():
+		return fmt.Errorf("%w: it has versions; enable versioning on bucket %q first", errUnsupported, bucket.Name)
 	}
-	return versioning.Status != "", lock.ObjectLockEnabled == "Enabled", nil
+	return nil
 }

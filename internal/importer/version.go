@@ -2,6 +2,7 @@ package importer
 
 import (
 	"context"
+	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
@@ -11,8 +12,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-
-	"github.com/minio/minio-go/v7"
 
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/object"
@@ -61,7 +60,11 @@ func (r *versionReader) openPart(ctx context.Context, number int) (io.ReadCloser
 	if number > 0 {
 		query.Set("partNumber", strconv.Itoa(number))
 	}
-	response, err := r.source.sendGet(ctx, r.name, query)
+	var response *http.Response
+	err := retryWhileUnavailable(ctx, func() (err error) {
+		response, err = r.source.sendRequest(ctx, http.MethodGet, r.name, query) //nolint:bodyclose // The caller closes it.
+		return err
+	})
 	if err != nil {
 		return nil, 0, err
 	}
@@ -72,6 +75,12 @@ func (r *versionReader) openPart(ctx context.Context, number int) (io.ReadCloser
 		r.headers = response.Header
 	}
 	return response.Body, response.ContentLength, nil
+}
+
+func (r *versionReader) readSubresource(ctx context.Context, name string, document any) error {
+	return retryWhileUnavailable(ctx, func() error {
+		return r.source.readDocument(ctx, r.name, url.Values{name: {""}, "versionId": {r.version.ID}}, document)
+	})
 }
 
 func checkResponse(response *http.Response) error {
@@ -111,18 +120,28 @@ func (r *versionReader) readMetadata(ctx context.Context) (gateway.Metadata, err
 	return metadata, err
 }
 
+// readTags asks for the tags even without x-amz-tagging-count, which S3 omits for a key that may not read them.
 func (r *versionReader) readTags(ctx context.Context) (tags []object.Pair, err error) {
-	if count := r.headers.Get("X-Amz-Tagging-Count"); count == "" || count == "0" {
+	count := r.headers.Get("X-Amz-Tagging-Count")
+	if count == "0" {
 		return nil, nil
 	}
 	var document struct {
-		Tags []struct{ Key, Value string } `xml:"TagSet>Tag"`
+		XMLName xml.Name                      `xml:"Tagging"`
+		Tags    []struct{ Key, Value string } `xml:"TagSet>Tag"`
 	}
-	err = r.source.readDocument(ctx, r.name, url.Values{"tagging": {""}, "versionId": {r.version.ID}}, &document)
+	switch err := r.readSubresource(ctx, "tagging", &document); {
+	case count == "" && (isNotImplemented(err) || errors.Is(err, errOtherDocument) || getRefusalStatus(err) == http.StatusNotFound):
+		return nil, nil // A source without tags may also ignore the parameter, and send the object.
+	case err != nil:
+		return nil, fmt.Errorf("read its tags: %w", err)
+	case count != "" && count != strconv.Itoa(len(document.Tags)):
+		return nil, fmt.Errorf("%w: it shows %d tags, but x-amz-tagging-count is %.20s", errSourceFailed, len(document.Tags), count)
+	}
 	for _, tag := range document.Tags {
 		tags = append(tags, object.Pair{Name: tag.Key, Value: tag.Value})
 	}
-	return tags, err
+	return tags, nil
 }
 
 // readGrants returns the grants to others than the version's owner, who becomes the owner of the bucket.
@@ -137,8 +156,8 @@ func (r *versionReader) readGrants(ctx context.Context) (grants []object.Grant, 
 			Permission string
 		} `xml:"AccessControlList>Grant"`
 	}
-	err = r.source.readDocument(ctx, r.name, url.Values{"acl": {""}, "versionId": {r.version.ID}}, &document)
-	if refusal, _ := errors.AsType[minio.ErrorResponse](err); refusal.StatusCode == http.StatusNotImplemented {
+	err = r.readSubresource(ctx, "acl", &document)
+	if getRefusalStatus(err) == http.StatusNotImplemented {
 		return nil, nil
 	} else if err != nil {
 		return nil, err

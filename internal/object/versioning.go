@@ -27,7 +27,7 @@ const (
 	// ContentIsImplicitMarker is set in the plain delete of a cluster that may have missed that
 	// versioning was enabled. That is a delete marker if a version lies beneath it, and otherwise a tombstone.
 	ContentIsImplicitMarker
-	ContentIsImported // An import has copied it from another store. It needs cluster version 4.
+	ContentIsImported // An import has copied it from another store. It needs cluster version 4; from 5, the tombstone of such a version has it too.
 )
 
 // VersionInfo identifies one version of an object. Its zero value is a null version.
@@ -69,6 +69,9 @@ func (r *Record) GetVersionID() VersionID { return r.Content.GetVersionInfo().Ge
 
 // IsDeleteMarker reports whether ContentIsDeleteMarker is set.
 func (f ContentFlags) IsDeleteMarker() bool { return f&ContentIsDeleteMarker != 0 }
+
+// IsImported reports whether ContentIsImported is set.
+func (f ContentFlags) IsImported() bool { return f&ContentIsImported != 0 }
 
 // MayCoverVersions reports whether ContentMayCoverVersions is set.
 func (f ContentFlags) MayCoverVersions() bool { return f&ContentMayCoverVersions != 0 }

@@ -41,7 +41,7 @@ func (s *waitingSet) containsOffer(offer *shard.Offer, backlogEnd object.Version
 		return true
 	}
 	hasACLEdit := record.ACL.Version.After(record.Content.Version) // If the peer has the content, the ACL must merge at once.
-	followsBacklog := backlogEnd != object.Version{} && record.Content.Version.After(backlogEnd)
+	followsBacklog := backlogEnd != object.Version{} && record.Content.Version.After(backlogEnd) && !record.Content.Flags.IsImported()
 	if s.lowest == (object.Key{}) || !offer.Key.IsVersion() || !record.IsVisible() || hasACLEdit || followsBacklog {
 		return false
 	}

@@ -4653,10 +4653,113 @@ func (z *Hold) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *ImportState) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *ImportRemovals) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
 	o = append(o, 0x94)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Versions)))
+	for za0001 := range z.Versions {
+		o, err = z.Versions[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Versions", za0001)
+			return
+		}
+	}
+	o, err = z.Imported.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Imported")
+		return
+	}
+	o = msgp.AppendBool(o, z.ReplacesNull)
+	o = msgp.AppendBool(o, z.HasImported)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ImportRemovals) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Versions")
+			return
+		}
+		if zb0002 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Versions) >= int(zb0002) {
+			z.Versions = (z.Versions)[:zb0002]
+		} else {
+			z.Versions = make([]object.Version, zb0002)
+		}
+		for za0001 := range z.Versions {
+			bts, err = z.Versions[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Versions", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Imported.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Imported")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ReplacesNull, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReplacesNull")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasImported, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasImported")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ImportRemovals) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Versions {
+		s += z.Versions[za0001].Msgsize()
+	}
+	s += z.Imported.Msgsize() + msgp.BoolSize + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ImportState) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendBool(o, z.HasRecord)
 	o = msgp.AppendBool(o, z.HasUserChange)
 	o = msgp.AppendBool(o, z.MayLackVersions)
@@ -4665,6 +4768,15 @@ func (z *ImportState) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Versions[za0001].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Versions", za0001)
+			return
+		}
+	}
+	if z.Removals == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Removals.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Removals")
 			return
 		}
 	}
@@ -4729,6 +4841,25 @@ func (z *ImportState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Removals = nil
+		} else {
+			if z.Removals == nil {
+				z.Removals = new(ImportRemovals)
+			}
+			bts, err = z.Removals.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Removals")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4746,6 +4877,11 @@ func (z *ImportState) Msgsize() (s int) {
 	s = 1 + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Versions {
 		s += z.Versions[za0001].Msgsize()
+	}
+	if z.Removals == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Removals.Msgsize()
 	}
 	return
 }

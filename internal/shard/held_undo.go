@@ -25,27 +25,31 @@ func (s *Shard) FindUndoSource(key object.Key, held []object.VersionInfo, lastEp
 	if err != nil {
 		return nil, err
 	}
+	var imported []object.VersionInfo // An imported delete marker is from before the period, whenever it has drained.
 	// endsSearch accepts a delete from before the period, and content from before the failover.
 	endsSearch := func(version object.VersionInfo) bool {
 		if version.Flags.IsDeleteMarker() {
-			return !slices.Contains(held, version)
+			return !slices.Contains(held, version) || slices.Contains(imported, version)
 		}
 		return version.GetOrigin().Epoch <= lastEpoch
 	}
 	history := slices.DeleteFunc(slices.Clone(held), func(version object.VersionInfo) bool {
 		return version.Flags.IsDeleteMarker() || purge.After(version.GetOrigin())
 	})
+	addLiveVersion := func(record *object.Record) (continues bool) {
+		version := record.Content.GetVersionInfo()
+		if history = append(history, version); isDeleteMarker(record) && record.Content.Flags.IsImported() {
+			imported = append(imported, version)
+		}
+		return !endsSearch(version)
+	}
 	if err := null.load(source.view, key); err != nil {
 		return nil, err
 	}
 	if null.Record.IsVisible() {
-		history = append(history, null.Record.Content.GetVersionInfo())
+		addLiveVersion(&null.Record)
 	}
-	err = s.scanNamedVersions(source, key, func(record *object.Record) bool {
-		version := record.Content.GetVersionInfo()
-		history = append(history, version)
-		return !endsSearch(version)
-	})
+	err = s.scanNamedVersions(source, key, addLiveVersion)
 	slices.SortFunc(history, func(x, y object.VersionInfo) int { return y.GetPosition().Compare(x.GetPosition()) })
 	end := slices.IndexFunc(history, endsSearch)
 	if err != nil || end < 0 || history[end].Flags.IsDeleteMarker() {

@@ -9,7 +9,7 @@ import (
 	"github.com/epochstore/epochstore/internal/release"
 )
 
-//msgp:vartuple ImportState ImportedVersion
+//msgp:vartuple ImportState ImportedVersion ImportRemovals
 
 // MaxImportedVersionCount limits the versions of one key, because one command stores them all.
 const MaxImportedVersionCount = 1000
@@ -20,6 +20,16 @@ type ImportState struct {
 	// HasUserChange says that some write to the key was not an import, and MayLackVersions that it may have removed an imported version.
 	HasUserChange, MayLackVersions bool
 	Versions                       []ImportedVersion // Oldest first.
+	// Removals, unless nil, replaces MayLackVersions. It is nil for a purged key, and from a release before cluster version 5.
+	Removals *ImportRemovals
+}
+
+// ImportRemovals says which versions of a key users have removed. An import gives the versions of a key consecutive sequence numbers.
+type ImportRemovals struct {
+	Versions []object.Version // Of the removed named versions.
+	Imported object.Version   // One of Versions that is known to have been imported, or zero.
+	// ReplacesNull says that a user has written or removed the null version, and HasImported that some removed version is known to have been imported.
+	ReplacesNull, HasImported bool
 }
 
 // ImportedVersion is a version or a delete marker that has object.ContentIsImported.
@@ -65,12 +75,17 @@ func (v view) readImportState(key object.Key, listsVersions bool) (state ImportS
 	if err := null.load(v, key); err != nil {
 		return state, err
 	}
+	if listsVersions && purge == (object.Version{}) {
+		state.Removals = new(ImportRemovals)
+	}
 	if null.Record.GetLatestVersion() != (object.Version{}) {
 		state.addRecord(&null.Record)
+		state.Removals.addRecord(key, &null.Record)
 	}
-	err = v.scanStoredVersions(key, highestPosition, func(_ []byte, stored *storedRecord) bool {
+	err = v.scanStoredVersions(key, highestPosition, func(rowKey []byte, stored *storedRecord) bool {
 		applyCoveringVersion(&stored.Record, purge)
 		state.addRecord(&stored.Record)
+		state.Removals.addRecord(decodeRecordKey(rowKey), &stored.Record)
 		return listsVersions
 	})
 	slices.SortFunc(state.Versions, func(x, y ImportedVersion) int { return x.Info.Version.Compare(y.Info.Version) })
@@ -91,6 +106,36 @@ func (s *ImportState) addRecord(record *object.Record) {
 	}
 	s.HasUserChange = s.HasUserChange || record.GetLatestVersion() != content.Version
 	s.Versions = append(s.Versions, version)
+}
+
+// addRecord includes the record of key, a version of the object. r may be nil.
+func (r *ImportRemovals) addRecord(key object.Key, record *object.Record) {
+	content := &record.Content
+	switch {
+	case r == nil:
+		return
+	case key.IsObject():
+		r.ReplacesNull = content.Deleted || (record.IsVisible() && !content.Flags.IsImported())
+	case content.Deleted:
+		if r.Versions = append(r.Versions, key.GetVersion()); content.Flags.IsImported() {
+			r.Imported = key.GetVersion()
+		}
+	}
+	r.HasImported = r.HasImported || (content.Deleted && content.Flags.IsImported())
+}
+
+// selectRemovalFlags returns the flags of the tombstone with which w removes the version in record.
+func (w *Write) selectRemovalFlags(record *object.Record) object.ContentFlags {
+	if w.ClusterVersion < release.VersionRecoveryRules || w.Operation != OperationDelete {
+		return 0
+	}
+	return record.Content.Flags & object.ContentIsImported
+}
+
+// precludesImport reports whether record is the tombstone of an imported version, in a key that has no version here. Without the
+// current version it would make the key read as deleted, and keep it from being imported again after a write-off.
+func (p *unitPlan) precludesImport(record *object.Record) bool {
+	return record.Content.Deleted && record.Content.Flags.IsImported() && !p.present.Record.IsVisible()
 }
 
 // importKey runs an OperationImport. It stores every version of Imported or none.

@@ -1,9 +1,12 @@
 package shard
 
 import (
+	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 )
 
@@ -64,5 +67,23 @@ func TestImportNeverFollowsAUsersDelete(t *testing.T) {
 				t.Errorf("the delayed import has status %d and finds %+v, expected a fence and no kept tombstone", status, state)
 			}
 		})
+	}
+}
+
+func TestImportStateListsRemovalsByTheirSequenceNumbers(t *testing.T) {
+	replica, key := newTestLink(t).a, makeNamedKey("key")
+	write := newImportWrite(key)
+	write.Imported = slices.Insert(write.Imported, 1, object.Record{Headers: object.Headers{ModifiedAt: 1500}}) // A null version.
+	replica.write(write)
+	versions := require.Value(replica.ReadImportState(key, true)).Versions
+	if first, last := versions[0].Info.Version, versions[2].Info.Version; last.Sequence != first.Sequence+2 {
+		t.Fatalf("three imported versions span %s to %s, expected consecutive sequence numbers", first, last)
+	}
+	for _, version := range versions[:2] {
+		replica.write(&Write{Operation: OperationDelete, Key: key.MakeVersionKey(version.Info.GetID()), Versioning: VersioningExact, ClusterVersion: release.VersionRecoveryRules})
+	}
+	expected := &ImportRemovals{Versions: []object.Version{versions[1].Info.Version, versions[0].Info.Version}, Imported: versions[0].Info.Version, ReplacesNull: true, HasImported: true}
+	if actual := require.Value(replica.ReadImportState(key, true)).Removals; !reflect.DeepEqual(actual, expected) {
+		t.Errorf("the removals are %+v, expected %+v", actual, expected)
 	}
 }

@@ -183,7 +183,7 @@ func (m *Merge) planUnit(s *Shard, source cursorSource, plan *unitPlan, unit Uni
 		case index == missing:
 		case movesCurrent && isCurrentMissing:
 			plan.effects[index] = OfferEffect{Outcome: OutcomeWaiting}
-		case isCurrentMissing && plan.editsPresent(merged):
+		case isCurrentMissing && (plan.editsPresent(merged) || plan.precludesImport(merged)):
 			plan.effects[index] = OfferEffect{Outcome: OutcomeWaiting}
 		case merged.HasContent() && targets.wouldReplaceMissingTarget(merged):
 			if plan.effects[index] = (OfferEffect{Outcome: OutcomeWaiting}); index == 0 { // Later uploads may never stop.

@@ -135,7 +135,8 @@ func (r *unitReader) refreshOffers() error {
 			latest = &offer.Record
 		}
 	}
-	if r.BacklogEnd != (object.Version{}) && latest.IsVisible() && latest.Content.Source == nil && latest.Content.Version.After(r.BacklogEnd) {
+	hasBeenCurrent := latest.Content.Source == nil && !latest.Content.Flags.IsImported() // An import adds noncurrent versions too.
+	if r.BacklogEnd != (object.Version{}) && latest.IsVisible() && hasBeenCurrent && latest.Content.Version.After(r.BacklogEnd) {
 		r.cut = latest.Content.Version
 	}
 	for index := range r.offers {

@@ -68,7 +68,7 @@ func (w *Write) changeVersion(tx *transaction, result *WriteResult) (status Writ
 		if status, err := w.checkUncoveredVersion(tx, row, result); err != nil || status != StatusApplied {
 			return status, err
 		}
-		return w.replaceContent(tx, row, &row.Record, 0, result)
+		return w.replaceContent(tx, row, &row.Record, w.selectRemovalFlags(&row.Record), result)
 	}
 	return w.addVersion(tx, row.Record, result)
 }

@@ -2,14 +2,12 @@ package migration
 
 import (
 	"fmt"
-	"net/http"
 	"strings"
 	"testing"
 
 	"github.com/minio/minio-go/v7"
 
 	"github.com/epochstore/epochstore/internal/importer"
-	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 )
 
@@ -27,19 +25,6 @@ func startVersionedFixture(t *testing.T, key string, bodies ...string) *fixture 
 		f.RequireNoError(f.putObject(f.source, key, body, minio.PutObjectOptions{}))
 	}
 	return f
-}
-
-// waitForStandbyRecord returns once the standby answers a read of key, which it refuses while the key has no record.
-func (f *fixture) waitForStandbyRecord(key string) {
-	f.t.Helper()
-	options := &minio.Options{Region: f.GetConfig().S3.Region, Transport: f.NewTransport(), MaxRetries: 1}
-	anonymous := require.Value(minio.New(f.clients[clusterB].EndpointURL().Host, options))
-	f.RequireNoError(f.clients[clusterA].SetBucketPolicy(f.t.Context(), f.bucket, `{"Statement": [{"Effect": "Allow", "Principal": "*",
-		"Action": ["s3:GetObject", "s3:ListBucket"], "Resource": ["arn:aws:s3:::archive", "arn:aws:s3:::archive/*"]}]}`))
-	f.WaitUntil("the standby has a record of key "+key, func() bool {
-		_, err := anonymous.StatObject(f.t.Context(), f.bucket, key, minio.StatObjectOptions{})
-		return err == nil || minio.ToErrorResponse(err).StatusCode == http.StatusNotFound
-	})
 }
 
 // The sender omits later content only for a key that follows an unshipped one in its shard, so each shard gets several keys.
@@ -69,11 +54,9 @@ func TestFailoverDuringAnImportServesNoNoncurrentVersionOfTheSource(t *testing.T
 	f.StopCluster(clusterA)
 	f.FailOver(clusterB)
 
-	var violation error
 	if staleKey != "" && require.Value(f.readObject(f.clients[clusterB], staleKey, "")).body == replaced {
-		violation = fmt.Errorf("the new primary serves a version of key %q that was noncurrent before the import", staleKey)
+		t.Errorf("the new primary serves a version of key %q that was noncurrent before the import", staleKey)
 	}
-	knownbug.ExpectFailure(t, "clients11-01", violation)
 }
 
 func TestWriteOffImportsAgainAKeyWhoseNoncurrentVersionWasRemoved(t *testing.T) {
@@ -85,7 +68,12 @@ func TestWriteOffImportsAgainAKeyWhoseNoncurrentVersionWasRemoved(t *testing.T) 
 	f.RunCommand("import", "status", f.bucket, "--wait")
 	noncurrentID := f.readReports()["video"].Versions[1].VersionID
 	f.RequireNoError(f.clients[clusterA].RemoveObject(ctx, f.bucket, "video", minio.RemoveObjectOptions{VersionID: noncurrentID}))
-	f.waitForStandbyRecord("video")
+	// The removal is offered before these uploads, which are small enough to ship.
+	for index := range 16 {
+		key := fmt.Sprint("later", index)
+		f.RequireNoError(f.putObject(f.clients[clusterA], key, "", minio.PutObjectOptions{}))
+	}
+	f.WaitUntil("the standby has the later uploads", func() bool { return len(f.listHistories(f.clients[clusterB])) >= 16 })
 
 	f.StopCluster(clusterA)
 	for _, id := range f.ListNodes(clusterA) {
@@ -101,13 +89,10 @@ func TestWriteOffImportsAgainAKeyWhoseNoncurrentVersionWasRemoved(t *testing.T) 
 	f.WaitUntilDrained()
 	f.RunCommand("import", "status", f.bucket, "--wait")
 
-	var violation error
 	report := f.readReports()["video"]
-	if state := require.Value(f.readObject(f.clients[clusterB], "video", "")); state.body != current && !report.IsFailure() {
-		f.RunCommand("import", "close", f.bucket)
-		violation = fmt.Errorf("the import has closed with outcome %q and the object %v, expected the source's current version", report.Outcome, state)
+	if state := require.Value(f.readObject(f.clients[clusterB], "video", "")); state.body != current || report.IsFailure() {
+		t.Errorf("the import has outcome %q and the object %v, expected the source's current version", report.Outcome, state)
 	}
-	knownbug.ExpectFailure(t, "clients11-02", violation)
 }
 
 func TestUndoRestoresNoKeyThatWasDeletedBeforeItsImport(t *testing.T) {
@@ -130,9 +115,7 @@ func TestUndoRestoresNoKeyThatWasDeletedBeforeItsImport(t *testing.T) {
 	f.checkObject(clusterB, "photo", objectState{})
 	f.RunCommand("drain", "undo", "1", "--prefix", f.bucket+"/")
 
-	var violation error
 	if state := require.Value(f.readObject(f.clients[clusterB], "photo", "")); state != (objectState{}) {
-		violation = fmt.Errorf("the undo has restored %v, which was deleted before the import", state)
+		t.Errorf("the undo has restored %v, which was deleted before the import", state)
 	}
-	knownbug.ExpectFailure(t, "clients11-03", violation)
 }

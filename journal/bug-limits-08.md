@@ -12,6 +12,13 @@
 
 **Fix.** [Garbage throttles uploads](space-admission.md). An eviction needs full disks, no garbage, and enough held bytes to cover the deficit. The eviction from nearly full disks is gone.
 
+On a saturated machine the original script passed without the fix too. These variants of it, one run each, did not:
+
+| Variant | Before | After |
+|---|---|---|
+| Disks of 150 MiB | 55,775 of 72,189 uploads got 507, and 77 of 200 photos were lost | All 14,255 uploads succeeded, and no photo was lost |
+| 16 clients overwrite 10 videos of 4 MiB | 8,214 of 8,605 got 507, and 84 photos were lost | 43 of 756 got `SlowDown`, none 507, and no photo was lost |
+
 **What failed.** With large bodies, a 507 still came between the deletion of the last dropped pack and the next measurement of its disks. Freeing now stays urgent for 3 s after the last report of garbage.
 
 Five tests evicted copies of a few bytes from disks that lacked 100 MiB or more, or while uploads still fitted. They now use a shortage that the copies can end, and the test above asserts that the old conditions evict nothing.

@@ -3,11 +3,18 @@ package shard
 import (
 	"strings"
 
+	"github.com/epochstore/epochstore/internal/base/codec"
 	"github.com/epochstore/epochstore/internal/object"
 )
 
-// maxPurgeProbeCount bounds the deleted records that ClassifyDelete reads under one prefix.
-const maxPurgeProbeCount = 1024
+const (
+	// maxPurgeProbeCount bounds the deleted records that ClassifyDelete reads under one prefix.
+	maxPurgeProbeCount = 1024
+	// Removing a record and a body below minFreeingBytes frees no more than its tombstone and its dirty entry take.
+	minFreeingBytes = 1 << 10
+	// From maxPromptTombstoneCount tombstones on, a shard does not collect them as fast as they are added.
+	maxPromptTombstoneCount = 256
+)
 
 // DeleteEffect says what a delete does to the space of its shard.
 type DeleteEffect uint8
@@ -18,6 +25,8 @@ const (
 	DeleteAddsRow DeleteEffect = iota
 	// DeletePurgesOtherShards is a purge that removes nothing here. It succeeds only if every shard applies it.
 	DeletePurgesOtherShards
+	// DeleteAwaitsCollection removes a small version, and frees space only once the tombstones before its own are collected.
+	DeleteAwaitsCollection
 	// DeleteRemoves removes a version or an upload, or adds no row.
 	DeleteRemoves
 )
@@ -37,11 +46,17 @@ func (s *Shard) ClassifyDelete(encoded []byte) (DeleteEffect, error) {
 		return DeleteAddsRow, nil
 	}
 	record, err := s.GetRecord(write.Key)
-	// A repeated delete replaces its tombstone, and must succeed as the first did.
-	if record != nil && (record.HasContent() || record.Content.Deleted || write.Versioning == VersioningExact) {
-		return DeleteRemoves, err
+	switch {
+	case record == nil:
+		return DeleteAddsRow, err
+	case record.Content.Deleted: // A repeated delete replaces its tombstone, and must succeed as the first did.
+		return DeleteRemoves, nil
+	case !record.HasContent() && write.Versioning != VersioningExact:
+		return DeleteAddsRow, nil
+	case record.Content.Size+int64(len(codec.Encode(record))) < minFreeingBytes && s.GetTombstoneCount() >= maxPromptTombstoneCount:
+		return DeleteAwaitsCollection, nil
 	}
-	return DeleteAddsRow, err
+	return DeleteRemoves, nil
 }
 
 func (s *Shard) classifyPurge(prefix object.Key) (effect DeleteEffect, err error) {

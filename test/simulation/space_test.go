@@ -141,3 +141,28 @@ func TestFullFollowerThatCannotCatchUpRefusesNoUpload(t *testing.T) {
 		f.putObject("later", 200<<10)
 	})
 }
+
+func TestDeletesOfSmallObjectsWaitForTombstonesOnAFullDisk(t *testing.T) {
+	runSpaceTest(t, 3, func(f *erasureFixture) {
+		requireDeleteStatus := func(key string, expected int) {
+			if status := f.getStatusCode(s3client.Request{Method: http.MethodDelete, Key: key}); status != expected {
+				f.t.Fatalf("the delete of %s has status %d, expected %d", key, status, expected)
+			}
+		}
+		f.putObject("small", 1)
+		f.putObject("photo", 10<<10)
+		heal := f.cutRoutes(isBetweenClusters)
+		for index := range 256 {
+			requireDeleteStatus(fmt.Sprint(index), http.StatusNoContent)
+		}
+		for _, m := range f.listMachines(topology.ClusterA) {
+			m.logAvailableBytes.Store(4<<20 + 64<<10) // One segment above the floor.
+		}
+		time.Sleep(time.Second)
+		requireDeleteStatus("small", http.StatusServiceUnavailable)
+		requireDeleteStatus("photo", http.StatusNoContent)
+		heal()
+		time.Sleep(20 * time.Second)
+		requireDeleteStatus("small", http.StatusNoContent)
+	})
+}

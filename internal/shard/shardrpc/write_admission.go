@@ -46,10 +46,16 @@ func (s *Server) handleProposeDelete(request Request) {
 
 func proposeIfRemoving(request Request) error {
 	effect, err := request.Shard.ClassifyDelete(request.Payload)
-	if err == nil {
-		proposeIfAdmitted(request, effect == shard.DeleteRemoves || (effect == shard.DeletePurgesOtherShards && request.Group.HasRoomToCompact()))
+	switch {
+	case err != nil:
+		return err
+	case effect == shard.DeleteRemoves, effect != shard.DeleteAddsRow && request.Group.HasRoomToCompact():
+		handlePropose(request)
+		return nil
+	case effect == shard.DeleteAwaitsCollection:
+		return ErrSpacePending
 	}
-	return err
+	return ErrDiskFull
 }
 
 func proposeIfAdmitted(request Request, isAdmitted bool) {

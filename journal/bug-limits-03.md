@@ -11,7 +11,7 @@ On full disks, 40,000 delete markers took the nodes to the floor. No removal wor
 **Cause.** Every delete was admitted down to the floor, where compaction has no budget. Rewrites of packs stopped at half of the reserve, above the level of edits. A full node also checkpointed every two seconds, and each checkpoint takes space.
 
 **Fix.** At the level that refuses edits, the leader looks up what a delete would remove, and refuses a marker, a missing key or a missing version. That level now leaves room to compact the index, and rewrites may go below it.
-With the standby cut off, deleting 8,000 objects of 64 bytes still took a node to 212 KiB, because each leaves a tombstone. Such deletes now stop while compaction still has room, and continue as tombstones are collected.
+With the standby cut off, deleting 8,000 objects of 64 bytes still took a node to 212 KiB, because each leaves a tombstone. Such deletes now stop while compaction still has room, and continue as tombstones are collected. Checking only the leader's disk was not enough: a follower then reached 12 KiB.
 A full node checkpoints early only to release a segment or after 16 KiB of entries. See [the order of the reserve](space-admission.md).
 
 **Not changed.** A full standby still merges the tombstones of keys that it lacks down to its floor. That was not tried.

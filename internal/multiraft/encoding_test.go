@@ -48,7 +48,7 @@ var sampleItems = []frameItem{
 	{
 		kind: itemHeartbeat, message: raftpb.Message{Type: raftpb.MsgHeartbeatResp, Term: 9, Context: []byte("read"), Entries: []raftpb.Entry{{Term: 9, Index: 1}}},
 		heartbeat: heartbeatFields{
-			sendTime: 1 << 40, appliedIndex: 298, shortage: segmentlog.ShortageNoEdits, isFillingDisk: true, isThrottling: true, requestsLeadership: true,
+			sendTime: 1 << 40, appliedIndex: 298, shortage: segmentlog.ShortageNoEdits, isFillingDisk: true, isThrottling: true, lacksRoomToCompact: true, requestsLeadership: true,
 			baseIndex: 100, exportIndex: 150, progress: groupProgress{matchIndex: 200, streamingIndex: 250, snapshotIndex: 260},
 		},
 	},

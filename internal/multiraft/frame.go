@@ -49,7 +49,8 @@ func (w *partWriter) writeMessage(group GroupID, message *raftpb.Message) {
 
 func (w *partWriter) writeHeartbeat(group GroupID, message *raftpb.Message, fields heartbeatFields) {
 	w.writeUvarints(uint64(group), uint64(itemHeartbeat), uint64(fields.sendTime), fields.appliedIndex,
-		uint64(fields.shortage)|encodeBool(fields.isFillingDisk)<<fillingDiskBit|encodeBool(fields.isThrottling)<<throttlingBit|uint64(fields.linkPenalty)<<linkPenaltyBit,
+		uint64(fields.shortage)|encodeBool(fields.isFillingDisk)<<fillingDiskBit|encodeBool(fields.isThrottling)<<throttlingBit|
+			encodeBool(fields.lacksRoomToCompact)<<lacksRoomToCompactBit|uint64(fields.linkPenalty)<<linkPenaltyBit,
 		encodeBool(fields.requestsLeadership), fields.baseIndex, fields.exportIndex,
 		fields.progress.matchIndex, fields.progress.streamingIndex, fields.progress.snapshotIndex)
 	w.writeRaftFields(message)
@@ -103,7 +104,7 @@ func (d *decoder) readFrameItem(item *frameItem) {
 		item.heartbeat = heartbeatFields{
 			sendTime: time.Duration(sendTime), appliedIndex: appliedIndex,
 			shortage: segmentlog.Shortage(space), isFillingDisk: space>>fillingDiskBit&1 != 0, linkPenalty: LinkPenalty(space >> linkPenaltyBit),
-			isThrottling: space>>throttlingBit&1 != 0, requestsLeadership: d.readBool(),
+			isThrottling: space>>throttlingBit&1 != 0, lacksRoomToCompact: space>>lacksRoomToCompactBit&1 != 0, requestsLeadership: d.readBool(),
 			baseIndex: d.readUvarint(), exportIndex: d.readUvarint(),
 			progress: groupProgress{matchIndex: d.readUvarint(), streamingIndex: d.readUvarint(), snapshotIndex: d.readUvarint()},
 		}

@@ -55,7 +55,7 @@ type Group struct {
 	workers      workerSet // The applier and the snapshot import.
 	status       atomic.Pointer[Status]
 
-	isFollowerFillingDisk, isFollowerThrottling atomic.Bool // As of the last tick as a leader.
+	isFollowerFillingDisk, isFollowerThrottling, lacksFollowerRoomToCompact atomic.Bool // As of the last tick as a leader.
 
 	// readLeaseExpiry is the host's uptime, in nanoseconds, at which the read lease ends.
 	readLeaseExpiry atomic.Int64

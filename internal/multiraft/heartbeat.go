@@ -21,9 +21,10 @@ type heartbeatFields struct {
 	exportIndex  uint64 // Of the oldest snapshot that it is still sending as a former leader.
 	shortage     segmentlog.Shortage
 	// isFillingDisk is segmentlog.Log.IsFillingDisk.
-	isFillingDisk bool
-	isThrottling  bool        // See segmentlog.Space.IsThrottling.
-	linkPenalty   LinkPenalty // It needs release.VersionRecoveryRules.
+	isFillingDisk      bool
+	isThrottling       bool        // See segmentlog.Space.IsThrottling.
+	lacksRoomToCompact bool        // See segmentlog.Space.HasRoomToCompact.
+	linkPenalty        LinkPenalty // It needs release.VersionRecoveryRules.
 	// requestsLeadership is set by the preferred leader if the present one is slow. That
 	// node may not know it yet, because it stores a configuration before it acts on it.
 	requestsLeadership bool
@@ -48,6 +49,7 @@ func (r *replica) sendHeartbeatResponse(to topology.NodeID, message *raftpb.Mess
 		exportIndex:        r.group.host.exports.getOldestIndex(r.group.id),
 		shortage:           space.GetShortage(),
 		isThrottling:       space.IsThrottling(),
+		lacksRoomToCompact: !space.HasRoomToCompact(),
 		isFillingDisk:      r.group.host.options.Log.IsFillingDisk(),
 		linkPenalty:        r.getLinkPenalty(),
 		requestsLeadership: r.isPreferredLeader() && r.isSlow(to),

@@ -20,7 +20,7 @@ const UnfitLeaderPenalty LinkPenalty = 1 << 12
 
 const (
 	// linkPenaltyBit is the position of heartbeatFields.linkPenalty in the encoded shortage.
-	linkPenaltyBit = throttlingBit + 1
+	linkPenaltyBit = lacksRoomToCompactBit + 1
 	// lowerPenaltyTicks is how long a follower must have had a lower penalty before it takes over.
 	// It exceeds the time by which two nodes differ in noticing the same failure or recovery.
 	lowerPenaltyTicks = 30

@@ -13,8 +13,9 @@ const (
 	// An append up to maxElectionAppendBytes is always stored, so that a new leader can commit and serve reads.
 	maxElectionAppendBytes = 1 << 10
 	// fillingDiskBit holds heartbeatFields.isFillingDisk in the encoded shortage, of which release 1.1.0 reads the low 8 bits.
-	fillingDiskBit = 8
-	throttlingBit  = 9
+	fillingDiskBit        = 8
+	throttlingBit         = 9
+	lacksRoomToCompactBit = 10
 )
 
 // GetShortage returns the worst lack of space on this node and, on a leader, on the group's live voters.
@@ -23,8 +24,10 @@ func (g *Group) GetShortage() segmentlog.Shortage {
 	return max(g.host.options.Log.GetSpace().GetShortage(), g.status.Load().followerShortage)
 }
 
-// HasRoomToCompact is segmentlog.Space.HasRoomToCompact on this node.
-func (g *Group) HasRoomToCompact() bool { return g.host.options.Log.GetSpace().HasRoomToCompact() }
+// HasRoomToCompact is segmentlog.Space.HasRoomToCompact on this node and on the live voters. Call it only on a leader.
+func (g *Group) HasRoomToCompact() bool {
+	return g.host.options.Log.GetSpace().HasRoomToCompact() && !g.lacksFollowerRoomToCompact.Load()
+}
 
 // IsLogFillingDisk reports whether the log exceeds the free space of its disk on this node or on a live voter. Call it only on a leader.
 func (g *Group) IsLogFillingDisk() bool {
@@ -43,14 +46,16 @@ func (r *replica) needsSpaceOf(node topology.NodeID) bool {
 }
 
 func (r *replica) publishFollowerSpace() {
-	var isFillingDisk, isThrottling bool
+	var isFillingDisk, isThrottling, lacksRoomToCompact bool
 	for node, peer := range r.leader.followers {
 		if r.needsSpaceOf(node) {
 			isFillingDisk, isThrottling = isFillingDisk || peer.isFillingDisk, isThrottling || peer.isThrottling
+			lacksRoomToCompact = lacksRoomToCompact || peer.lacksRoomToCompact
 		}
 	}
 	r.group.isFollowerFillingDisk.Store(isFillingDisk)
 	r.group.isFollowerThrottling.Store(isThrottling)
+	r.group.lacksFollowerRoomToCompact.Store(lacksRoomToCompact)
 }
 
 // findFollowerShortage never refuses deletes, which a quorum can commit without the follower.

@@ -155,9 +155,7 @@ func TestDeletesOfSmallObjectsWaitForTombstonesOnAFullDisk(t *testing.T) {
 		for index := range 256 {
 			requireDeleteStatus(fmt.Sprint(index), http.StatusNoContent)
 		}
-		for _, m := range f.listMachines(topology.ClusterA) {
-			m.logAvailableBytes.Store(4<<20 + 64<<10) // One segment above the floor.
-		}
+		f.listMachines(topology.ClusterA)[2].logAvailableBytes.Store(4<<20 + 64<<10) // A follower, one segment above its floor.
 		time.Sleep(time.Second)
 		requireDeleteStatus("small", http.StatusServiceUnavailable)
 		requireDeleteStatus("photo", http.StatusNoContent)

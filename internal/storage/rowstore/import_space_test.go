@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
+	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 )
 
 // Otherwise a replica could hold more than an empty disk of the same size accepts.
@@ -25,4 +26,18 @@ func TestImportIntoAnEmptyTableMayUseAsMuchSpaceAsUploads(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The table's own bodies are obsolete, but an import frees them only when it is complete.
+func TestImportReplacesRowsThatFillTheDisk(t *testing.T) {
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		source, disk := newReplica(t), vfs.NewCrashableMem()
+		source.putRows(makeRows(0, 10, "first"))
+		disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 4 << 20, TotalBytes: 10 << 30})
+		target := openReplica(t, disk, disk)
+		target.putRows(makeRows(10, 20, "obsolete"))
+		_, violation = target.importFrom(source.newExport(), math.MaxInt32)
+	})
+	knownbug.ExpectFailure(t, "limits-05", violation)
 }

@@ -14,4 +14,6 @@ In console-2, the standby was cut from the witness, and `status` was healthy alt
 **Fix.** A replica is complete only if its leader has not found it silent or behind for a second. The votes are those that Raft has applied.
 `ControlVotesMissing` reports working votes that would not survive a site and a node, and `NodeLinksDown` the failed links between running nodes.
 
+**What failed.** The first version compared a member with the commit index of 0.3 to 0.6 s ago, which a distant voter may never have. A member is now timed from one commit index to the next.
+
 **Limit.** A new leader needs a second to find a lagging replica. A shard without a leader has only its replicas' own word, and is reported for the missing leader.

@@ -109,7 +109,7 @@ type Status struct {
 	IsWitnessWeighted bool `json:"is_witness_weighted,omitempty"`
 	// TargetVoters are the voters toward which a leader converges. It is empty while a change may be unapplied.
 	TargetVoters []topology.NodeID `json:"target_voters,omitempty"`
-	// LaggingVoters have been silent or behind their leader for a second, and SilentLearners silent for ten. Only a leader sets them.
+	// LaggingVoters have been silent or behind their leader for a second or two, and SilentLearners silent for ten. Only a leader sets them.
 	LaggingVoters  []topology.NodeID `json:"-"`
 	SilentLearners []topology.NodeID `json:"-"`
 	// Recovering is true while the replica may not vote: its peers have not yet

@@ -3,27 +3,39 @@ package multiraft
 import "github.com/epochstore/epochstore/internal/topology"
 
 const (
-	// laggingPeerTicks is how long a voter may be silent or behind before its leader reports it.
-	laggingPeerTicks = 10
+	// laggingPeerTicks is how long a voter may be silent or behind before its leader reports it. A control voter may be at a distant site.
+	laggingPeerTicks, laggingControlPeerTicks = 10, 20
 	// silentLearnerTicks is how long a learner may be silent before its leader reports it. It allows for the install of a snapshot.
 	silentLearnerTicks = 100
 )
 
-// peerHealth counts the consecutive ticks in which a member has been silent, and has been silent or behind.
-type peerHealth struct{ silentTicks, laggingTicks int }
+// peerHealth is a leader's verdict on a member. It times how long the member takes to reach one commit index after another.
+type peerHealth struct {
+	silentTicks  int
+	awaitedIndex uint64
+	awaitedTicks int
+	isLagging    bool // The member has exceeded the time for this awaitedIndex, or did for the previous one.
+}
 
 // observePeers runs on the leader in every tick, after refreshProgress.
 func (r *replica) observePeers() {
+	timeoutTicks := laggingPeerTicks
+	if r.group.id.IsControl() {
+		timeoutTicks = laggingControlPeerTicks
+	}
 	for node, peer := range r.leader.followers {
+		h := &peer.health
 		switch {
 		case node == r.self || !r.applied.membership.isMember(node):
-			peer.health = peerHealth{}
-		case !r.isActive(node):
-			peer.health = peerHealth{peer.health.silentTicks + 1, peer.health.laggingTicks + 1}
-		case max(peer.progress.Match, peer.gate.acknowledgedIndex) < r.leader.commitSamples[0]:
-			peer.health = peerHealth{laggingTicks: peer.health.laggingTicks + 1}
+			*h = peerHealth{}
+		case r.isActive(node) && max(peer.progress.Match, peer.gate.acknowledgedIndex) >= h.awaitedIndex:
+			*h = peerHealth{awaitedIndex: r.hardState.Commit, isLagging: h.awaitedTicks >= timeoutTicks}
 		default:
-			peer.health = peerHealth{}
+			if h.silentTicks++; r.isActive(node) {
+				h.silentTicks = 0
+			}
+			h.awaitedTicks++
+			h.isLagging = h.isLagging || h.awaitedTicks >= timeoutTicks
 		}
 	}
 }
@@ -31,7 +43,7 @@ func (r *replica) observePeers() {
 // listUnhealthyPeers returns Status.LaggingVoters and Status.SilentLearners of a leader.
 func (r *replica) listUnhealthyPeers() (laggingVoters, silentLearners []topology.NodeID) {
 	for _, node := range r.applied.membership.voters {
-		if peer := r.leader.followers[node]; peer != nil && peer.health.laggingTicks >= laggingPeerTicks {
+		if peer := r.leader.followers[node]; peer != nil && peer.health.isLagging {
 			laggingVoters = append(laggingVoters, node)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/epochstore/epochstore/internal/admin"
 	"github.com/epochstore/epochstore/internal/admin/problem"
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/tools/s3client"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -169,5 +170,24 @@ func TestStatusReportsAStandbyThatCannotReachTheWitness(t *testing.T) {
 		f.waitForProblem(problem.NodeLinksDown, true)
 		heal()
 		f.waitForProblem(problem.NodeLinksDown, false)
+	})
+}
+
+// delayClusterLink sets the one-way delay between the clusters. The witness stays close to both.
+func (d *deployment) delayClusterLink(delay time.Duration) {
+	for _, r := range d.listRoutes(func(r route) bool { return transport.AreInOppositeClusters(r.from, r.to) }) {
+		d.network.SetDelay(r.from, r.to, delay)
+	}
+}
+
+func TestDistantVotersDoNotCountAsLagging(t *testing.T) {
+	runPartialFailureTest(t, 3, control.DefaultRepairDelay, func(f bucketFixture) {
+		f.delayClusterLink(600 * time.Millisecond)
+		for end := time.Now().Add(10 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+			f.putResource("key", "", "content")
+			if f.hasProblemDetail("Silent or behind") {
+				f.t.Fatal("status reports lagging voters at a round trip of 1.2 s")
+			}
+		}
 	})
 }

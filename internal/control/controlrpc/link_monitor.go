@@ -82,11 +82,11 @@ func (m *linkMonitor) listPeers(isSelected func(round int, link *linkState) bool
 }
 
 // ListFailedLinks returns the members to which this node has no working direct link, including those that it has yet to
-// reach since its start. It is empty below release.VersionRecoveryRules.
+// reach since its start. A member that has joined since gets the usual time. It is empty below release.VersionRecoveryRules.
 func (c *Client) ListFailedLinks() []topology.NodeID {
 	return c.links.listPeers(func(round int, link *linkState) bool {
 		lastRound := min(link.replyRound, link.requestRound)
-		return lastRound == 0 || round-lastRound >= failedLinkRoundCount
+		return (lastRound == 0 && link.firstRound == 1) || round-max(lastRound, link.firstRound) >= failedLinkRoundCount
 	})
 }
 

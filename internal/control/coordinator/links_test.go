@@ -41,3 +41,24 @@ func TestControlLeadershipStaysAwayFromAVoterThatCannotWin(t *testing.T) {
 		}
 	})
 }
+
+// No renewal succeeds across a link with a round trip of 2.8 s.
+func TestSomeClusterServesIfTheStandbyLeadsAcrossASlowLink(t *testing.T) {
+	runTest(t, control.InitialOptions{}, func(t *testing.T, d *deployment) {
+		for _, x := range listNodes(a, testNodeCount) {
+			for _, y := range listNodes(b, testNodeCount) {
+				d.network.SetDelay(x, y, 1400*time.Millisecond)
+				d.network.SetDelay(y, x, 1400*time.Millisecond)
+			}
+		}
+		time.Sleep(10 * time.Second)
+		d.getNode(witness, 0).host.YieldControlLeadership(5 * time.Second)
+		d.cutSites(a, witness)
+		d.waitUntil("b leads the control group", func(*control.Configuration) bool { return d.findControlLeader().GetSite() == b })
+		d.network.Heal()
+		time.Sleep(30 * time.Second)
+		if !d.getNode(a, 1).IsPrimary() && !d.getNode(b, 1).IsPrimary() {
+			t.Errorf("neither cluster holds a lease, and %s leads the control group", d.findControlLeader())
+		}
+	})
+}

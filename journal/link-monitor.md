@@ -15,7 +15,7 @@ The alternatives were reasoned about, not measured:
 | Count only the link to the other cluster's leader | Both leaders would move, find the link to the new peer working, and move back |
 | Use the silence of the replication lane | A drain saturates that lane by design |
 
-**Cost.** Each node sends and answers one probe a second per member: 80 of each with two clusters of 40 nodes. It keeps a connection open to each member and from each. The processor time was not measured.
+**Cost.** Each node sends and answers one probe a second per member: 80 of each with two clusters of 40 nodes. It keeps a connection open to each member and from each. An idle deployment of 2 x 10 nodes used 15.5 s of processor time in 20 s without the probes and 15.0 s with them, in one run each on a loaded machine, so their cost was below the noise.
 A restarted node counts its links as failed until the first probes have returned, and gets its leaderships that much later.
 
 **What failed.** The first version gave the control group no penalty. A gateway that was cut from the control leader alone then lost its lease for as long as the link was down.

@@ -167,11 +167,14 @@ func (d *deployment) startNode(id topology.NodeID) *testNode {
 	}}
 }
 
-// copyToForcedPeer takes one step of the copy of each empty shard that host leads.
+// copyToForcedPeer takes one step of the copy of each empty shard that host leads, and ends its reconciliation after a forced failover.
 func copyToForcedPeer(ctx context.Context, host *multiraft.Host, configuration *control.Configuration, site topology.Site) {
 	for group, replica := range (localReplicas{Host: host}).iterateLedShards() {
 		if command, err := replica.PlanCopy(uint64(configuration.Clusters[site.GetPeer()].ForcedIncarnation), 1); command != nil && err == nil {
 			_, _ = group.Commit(ctx, multiraft.AnyTerm, shard.EncodeCommand(command)) // The next step repeats it.
+		}
+		if forced := configuration.Clusters[site].ForcedIncarnation; !replica.IsReconciled(forced) {
+			_, _ = group.Commit(ctx, multiraft.AnyTerm, shard.EncodeCommand(&shard.FinishRestore{Incarnation: forced}))
 		}
 	}
 }

@@ -45,12 +45,14 @@ On real processes: 3 nodes a cluster, one shard, `GOMAXPROCS=2`, and a machine w
 | Unshipped on a | Edits on b | Drain | The other user's uploads |
 |---|---|---|---|
 | 100,000 removals of shipped versions | 100,000 | 26 s | None of 3,930 failed. The slowest took 0.8 s |
-| 100,000 versions beneath 100,000 removed ones | 100,000 | The removals in 20 s, then 230 versions a second. The run ended with 70,449 shipped | None of 17,018 failed. The slowest took 0.5 s |
+| 100,000 versions beneath 100,000 removed ones | 100,000 | 420 s | None of 27,588 failed. The slowest took 0.4 s |
 | 20,000 versions of 8,300 bytes, every second one removed | 10,000 | 71 s | None of 6,665 failed. The slowest took 1.1 s |
+
+After each run, `verify` found that the clusters agree.
 
 ## What remains
 
-- The deferred versions of one key ship one unit each, which gave the 230 a second.
+- The deferred versions of one key ship one unit each, about 250 a second in the second run.
 - Each edit that waits for the body of another version keeps its backlog entry, though not its row.
 - Revocations are never refused, and neither are the owner's plain ACL edits. They stay as key edits if each finds a lower version than the one before, because the drain removes the current one between them, or if they are conditional and each finds another version.
 - The siblings of a self-copy are read together, and so are the key edits that were written before cluster version 5.

@@ -304,3 +304,19 @@ func TestWaitingKeyEditsAreBoundedInBothClusters(t *testing.T) {
 		}
 	}
 }
+
+func TestKeyWithUnknownVersioningHasBoundedKeyEdits(t *testing.T) {
+	link := newTestLink(t)
+	link.a.put(testKey, "body")
+	link.finishMaintenance()
+	grant := func(flags EditFlags) WriteStatus {
+		return link.b.write(&Write{Epoch: 2, Operation: OperationEdit, MayMissVersioning: true, Record: makePublicRecord(), Registers: object.ACLRegister, EditFlags: flags}).Status
+	}
+	for range MaxKeyEditCount / 2 {
+		grant(EditBound)
+		grant(0)
+	}
+	if actual, expected := [...]WriteStatus{grant(EditBound), grant(0)}, [...]WriteStatus{StatusTooManyKeyEdits, StatusApplied}; actual != expected {
+		t.Errorf("a bound and a plain grant have the statuses %v, expected %v", actual, expected)
+	}
+}

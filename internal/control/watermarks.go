@@ -26,10 +26,10 @@ func (w NodeWatermarks) MergeWatermarks(other NodeWatermarks) NodeWatermarks {
 }
 
 // ListNewShards returns the shards of site for which fewer than a quorum of replicas have a watermark beyond the initial entry. They would
-// form a new group on empty disks. It omits shards that may hold data without one: after a forced failover, a rebuild or a restore.
+// form a new group on empty disks. It omits shards that may hold data without one: after a restore, and after a forced failover unless site is being rebuilt.
 func (s *MachineState) ListNewShards(site topology.Site) (shards []multiraft.GroupID) {
 	c, cluster := s.Configuration, s.Configuration.Clusters[site]
-	if cluster == nil || c.GetGeneration() > 0 || c.ClusterVersion < release.VersionKeyUnits {
+	if cluster == nil || (c.GetGeneration() > 0 && !cluster.Rebuilding) || c.ClusterVersion < release.VersionKeyUnits {
 		return nil
 	}
 	for shard, replicas := range cluster.InitialPlacement {
@@ -37,14 +37,14 @@ func (s *MachineState) ListNewShards(site topology.Site) (shards []multiraft.Gro
 		hasQuorum := func(nodes iter.Seq[topology.NodeID]) bool {
 			watermarkCount := 0
 			for node := range nodes {
-				if node.GetSite() == site && s.Watermarks[node][id].Compare(multiraft.GetLowestWatermark()) >= 0 {
+				if node.GetSite() == site && s.Watermarks[node][id].Compare(multiraft.GetLowestWatermark()) >= 0 && !c.IsRetired(node) {
 					watermarkCount++
 				}
 			}
 			return 2*watermarkCount > len(replicas)
 		}
 		// The initial replicas spare most shards the scan of all nodes.
-		if cluster.GetShardIncarnation(topology.ShardID(shard)) == 1 && !hasQuorum(slices.Values(replicas)) && !hasQuorum(maps.Keys(s.Watermarks)) {
+		if c.GetRestoreIncarnation(site, topology.ShardID(shard)) == 0 && !hasQuorum(slices.Values(replicas)) && !hasQuorum(maps.Keys(s.Watermarks)) {
 			shards = append(shards, id)
 		}
 	}

@@ -17,14 +17,21 @@ func TestShardIsNewOnlyUntilAQuorumHasWatermarks(t *testing.T) {
 		modify     func(*Configuration)
 		isNew      bool
 	}{
-		"no watermark":      {isNew: true},
-		"initial entry":     {watermarks: NodeWatermarks{getNodeID(0): committed, getNodeID(1): initial, getNodeID(2): initial}, isNew: true},
-		"other cluster":     {watermarks: NodeWatermarks{getNodeID(0): committed, topology.NewNodeID(topology.ClusterB, 0): committed}, isNew: true},
-		"quorum":            {watermarks: NodeWatermarks{getNodeID(0): committed, getNodeID(2): committed}},
-		"moved replicas":    {watermarks: NodeWatermarks{getNodeID(3): committed, getNodeID(4): committed}},
-		"earlier version":   {modify: func(c *Configuration) { c.ClusterVersion = release.VersionKeyUnits - 1 }},
-		"forced failover":   {modify: func(c *Configuration) { c.Forks = []uint64{1} }},
-		"later incarnation": {modify: func(c *Configuration) { c.Clusters[topology.ClusterA].Incarnation = 2 }},
+		"no watermark":    {isNew: true},
+		"initial entry":   {watermarks: NodeWatermarks{getNodeID(0): committed, getNodeID(1): initial, getNodeID(2): initial}, isNew: true},
+		"other cluster":   {watermarks: NodeWatermarks{getNodeID(0): committed, topology.NewNodeID(topology.ClusterB, 0): committed}, isNew: true},
+		"quorum":          {watermarks: NodeWatermarks{getNodeID(0): committed, getNodeID(2): committed}},
+		"moved replicas":  {watermarks: NodeWatermarks{getNodeID(3): committed, getNodeID(4): committed}},
+		"earlier version": {modify: func(c *Configuration) { c.ClusterVersion = release.VersionKeyUnits - 1 }},
+		"forced failover": {modify: func(c *Configuration) { c.Forks = []uint64{1} }},
+		"restored shard":  {modify: func(c *Configuration) { c.Clusters[topology.ClusterA].setRestore(0, ShardRestore{Incarnation: 2}) }},
+		"rebuilt cluster": {
+			watermarks: NodeWatermarks{getNodeID(3): committed, getNodeID(4): committed}, isNew: true,
+			modify: func(c *Configuration) {
+				c.Clusters[topology.ClusterA].Incarnation, c.Retired = 2, []topology.NodeID{getNodeID(3), getNodeID(4)}
+			},
+		},
+		"rebuild after a forced failover": {modify: func(c *Configuration) { c.Forks, c.Clusters[topology.ClusterA].Rebuilding = []uint64{1}, true }, isNew: true},
 	} {
 		cluster := &Cluster{Incarnation: 1, InitialPlacement: [][]topology.NodeID{{getNodeID(0), getNodeID(1), getNodeID(2)}}}
 		configuration := &Configuration{ClusterVersion: release.VersionKeyUnits, Clusters: map[topology.Site]*Cluster{topology.ClusterA: cluster}}

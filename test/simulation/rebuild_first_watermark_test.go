@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control/placement"
-	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/tools/s3client"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -59,5 +58,5 @@ func TestRebuiltClusterWipedBeforeItsFirstWatermarkIsIncomplete(t *testing.T) {
 			violation = bucketFixture{d, d.makeWorkloadOptions("", nil).Client}.checkRebuildAfterWipe(startDelay)
 		})
 	}
-	knownbug.ExpectFailure(t, "core11-01", violation)
+	require.NoError(t, violation)
 }

@@ -1,14 +1,17 @@
 # core11-03: a shard restore gives up retained copies without `--write-off` if their pack was rewritten
 
 - Class: LOSS
-- State: open
+- State: fixed
 - Found by: independent test of the core
 - Test: `TestRestoreWithoutWriteOffKeepsRetainedCopiesOfARewrittenPack` (test/simulation)
-- Cost: none
-- Known issue: A shard restore from a backup of the data directories needs no `--write-off` although it loses the superseded copies whose packs were rewritten since the backup.
+- Cost: without `--write-off`, the command reads one byte of each data fragment of the packs with retained copies, and also refuses if those are unreadable because nodes are down
 
 A standby with 10 retained copies was backed up. A purge and `compact` then moved the copies to a new pack. The nodes started on the backups, beside their intact pack disks, and `shard restore` succeeded without `--write-off`.
 No copy could be restored afterwards, in 3 of 3 runs. Without the rewrite all could, in 3 of 3.
 
 **Cause.** The check of [operator-09](bug-operator-09.md) compares only the seed's number of retained rows and its shipped version. Those rows point at the deleted pack, and the other cluster never had their bodies.
 The alert that follows is [promises-01](bug-promises-01.md).
+
+**Fix.** From cluster version 5, the seed's node checks the packs of its retained copies, and only the readable ones count against the number that the control group has recorded.
+
+**Limit.** Held copies are still compared by their position alone. The restore fetches the unreadable ones from the other cluster, and releases those that it lacks.

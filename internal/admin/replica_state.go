@@ -21,3 +21,12 @@ func (s *Server) readReplica(_ context.Context, _ topology.NodeID, id topology.S
 	state.HoldPosition.Epoch, state.HoldPosition.Sequence, state.HoldPosition.HasEvicted = replica.FindLatestHold()
 	return state, err
 }
+
+// countUnreadableCopies serves operator.MethodCountUnreadableCopies.
+func (s *Server) countUnreadableCopies(ctx context.Context, _ topology.NodeID, id topology.ShardID) (int64, error) {
+	group := s.options.Host.GetGroup(multiraft.GroupID(id))
+	if group == nil || group.GetID().IsControl() {
+		return 0, nil
+	}
+	return s.options.Fragments.CountUnreadableRetained(ctx, group.GetStateMachine().(*shard.Shard))
+}

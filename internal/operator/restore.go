@@ -86,6 +86,9 @@ func (o *Operator) startRestores(ctx context.Context, cluster topology.Site, can
 			plan.SeedState, err = o.fetchSeedState(ctx, plan)
 		}
 		if err == nil && !writeOff {
+			err = o.subtractUnreadableCopies(ctx, configuration, plan)
+		}
+		if err == nil && !writeOff {
 			seed := plan.SeedState
 			if seed == nil {
 				seed, _ = o.fetchSeedState(ctx, plan) // A node of 1.1.0 cannot answer, and counts as empty.

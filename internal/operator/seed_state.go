@@ -12,6 +12,9 @@ import (
 // MethodReadReplica takes a shard ID and returns the node's control.ReplicaState, also without a quorum. Package admin serves it.
 const MethodReadReplica transport.Method = 540
 
+// MethodCountUnreadableCopies takes a shard ID and returns the number of retained copies of the node's replica whose packs are unreadable.
+const MethodCountUnreadableCopies transport.Method = 990
+
 func (o *Operator) fetchSeedState(ctx context.Context, plan control.RestorePlan) (*control.ReplicaState, error) {
 	ctx, cancel := context.WithTimeout(ctx, bootTimeout)
 	defer cancel()
@@ -26,4 +29,19 @@ func (o *Operator) fetchSeedState(ctx context.Context, plan control.RestorePlan)
 		state.HoldPosition = control.HoldPosition{}
 	}
 	return &state, nil
+}
+
+// subtractUnreadableCopies removes from the SeedState of plan the retained copies whose packs are unreadable.
+// An old replica may point at packs that have been rewritten since, and the other cluster never had those bodies.
+func (o *Operator) subtractUnreadableCopies(ctx context.Context, c *control.Configuration, plan control.RestorePlan) error {
+	seed := plan.Seed.Node
+	if c.ClusterVersion < release.VersionRecoveryRules || plan.SeedState.CopyCount == 0 || c.Clusters[seed.GetSite()].CopyCounts[plan.Shard] == 0 {
+		return nil
+	}
+	copyCount, err := transport.CallJSON[int64](ctx, o.transport, seed, transport.LaneControl, MethodCountUnreadableCopies, plan.Shard)
+	if err != nil {
+		return fmt.Errorf("read the retained copies of shard %d on node %s: %w", plan.Shard, seed, err)
+	}
+	plan.SeedState.CopyCount = max(0, plan.SeedState.CopyCount-copyCount)
+	return nil
 }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/gateway"
-	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/tools/s3client"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -69,6 +68,6 @@ func TestRestoreWithoutWriteOffKeepsRetainedCopiesOfARewrittenPack(t *testing.T)
 				violation = fmt.Errorf("the retained copy is lost after a restore with writeOff=false: %w", err)
 			}
 		}
-		knownbug.ExpectFailure(f.t, "core11-03", violation)
+		require.NoError(f.t, violation)
 	})
 }

@@ -38,10 +38,7 @@ func (r *reconciler) isPackReadable(ctx context.Context, number uint64) bool {
 	isReadable, isKnown := r.readablePacks[number]
 	if !isKnown {
 		layout, err := r.Shard.GetPackLayout(number)
-		isReadable = err == nil && layout != nil
-		for offset := int64(0); isReadable && offset < layout.Size; offset += layout.CellSize {
-			isReadable = r.options.Packs.Read(ctx, layout, offset, make([]byte, 1)) == nil
-		}
+		isReadable = err == nil && layout != nil && r.options.Packs.IsReadable(ctx, layout)
 		r.readablePacks[number] = isReadable
 	}
 	return isReadable

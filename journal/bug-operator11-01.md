@@ -1,14 +1,21 @@
 # operator11-01: a cluster on file backups counts as complete without the writes of its last second
 
 - Class: LOSS
-- State: open
+- State: fixed
 - Found by: independent test of the operator's tools
-- Test: `TestStandbyOnBackupsGetsTheWritesOfItsLastSecond` (test/simulation)
-- Cost: none
-- Known issue: If a cluster starts on backups, a shard whose only writes since then were in the last second before the failure serves without them. Run `verify` before you promote that cluster.
+- Test: `TestStandbyOnBackupsGetsTheWritesOfItsLastSecond`, `TestPrimaryAndWitnessOnBackupsServeNothingWithoutAWriteOff` (test/simulation)
+- Cost: a shard with two replicas on copied files needs `shard restore` even if the copies are current, with `--write-off` on the primary or in an undrained epoch
 
 Two uploads, a revocation and a delete answered `COMPLETED`. The standby then lost its disks, and started on backups from 20 s earlier with `--restored`. `status` had no problem, and `shard restore` found nothing to do.
 After a switchover the primary lacked all four changes, in 3 of 4 runs. A restored primary did the same in 2 of 2. If the cluster ran a second longer, its shards were stale and the restore was correct.
 
 **Cause.** Watermarks are committed about once a second, and no write or offer waits for them. `confirmIfPossible` distrusts a quorum of [restored replicas](restored-disks.md) only after a forced failover or a recovery.
 Otherwise they confirm each other once they reach the last committed watermark, and the other cluster never ships those changes again.
+
+**Fix.** No watermark verifies a restored quorum. Such a shard is stale until its original disks return or `shard restore` reconciles it, which asks for a write-off wherever the other cluster may lack a write.
+That includes a primary that is restored together with the witness, and the primary of a `control recover`. The only exception is a process that took part in the forced failover of its own cluster, for which the operator has accepted those disks.
+
+**Rejected.** An automatic complete copy would repair a standby, but a restored primary would serve old data meanwhile, and its unshipped writes would vanish without a write-off.
+Trusting copies of gracefully stopped nodes fails if the originals ran on and the control voters are restored too.
+
+**Changed tests.** Five tests in restored_files_test.go and restart_evidence_test.go expected a restored quorum to serve. They now restore those shards first, and keep their other assertions.

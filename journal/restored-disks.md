@@ -29,7 +29,7 @@ The plan was to distrust a restored cluster only if no unrestored node has its w
 No node can tell whether watermarks that crossed a forced failover or a recovery are the last ones. So they verify no restored quorum at all, while the skipped epochs are undrained.
 
 Such a shard is stale, like one that its watermarks expose. That needs no new command or control state: the original disks can still return and drain, or `shard restore --write-off` ships what the copy has and ends the epoch as `abandoned`.
-The cost is that command for a cluster whose current files were moved to other disks after a forced failover. After an ordinary failover the watermarks are current, and the copy drains.
+The cost is that command for a cluster whose current files were moved to other disks after a forced failover. The rule first spared a cluster after an ordinary failover, whose watermarks were taken for current. [They are not](bug-operator11-01.md), so it now holds at every start.
 
 The first version looked for the skipped epoch's record. Every simulation passed, but on real processes a restored standby drained after `control recover`: nodes get their watermarks while the new epoch is pending, before that record exists.
 

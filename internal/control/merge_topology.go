@@ -17,7 +17,9 @@ func (c *Configuration) mergeCluster(replaced *Configuration, site topology.Site
 		cluster.ForcedIncarnation = max(cluster.ForcedIncarnation, other.ForcedIncarnation)
 		cluster.UnfencedDeletions.addRange(other.UnfencedDeletions)
 		for shard := range topology.ShardID(c.ShardCount) {
-			cluster.mergeShard(other, shard, c.takeRegister(replaced, makeShardRegister(site, shard)))
+			if !c.isPromotedOnRestoredReplicas(replaced, site, shard) {
+				cluster.mergeShard(other, shard, c.takeRegister(replaced, makeShardRegister(site, shard)))
+			}
 		}
 		cluster.mergeDrainResults(other)
 		cluster.removeFinishedWriteOffs()

@@ -22,7 +22,7 @@ func (h *Host) WaitForSync(ctx context.Context) error {
 	})
 }
 
-// MarkWatermarksIncomplete states that the node's cluster may have committed far beyond the watermarks
+// MarkWatermarksIncomplete states that the node's cluster may have committed beyond the watermarks
 // of ConfirmWatermarks, which it must precede. A shard with a quorum of restored replicas is then stale.
 func (h *Host) MarkWatermarksIncomplete() {
 	h.loop.inbox.postTask(func() { h.loop.areWatermarksIncomplete = true })

@@ -103,10 +103,15 @@ func (o *Operator) ForceFailover(ctx context.Context, cluster topology.Site, opt
 	if err != nil {
 		return nil, err
 	}
-	forced, err := base.configuration.ForceFailoverAfter(generation, cluster, base.listVoterCandidates())
+	restored, err := o.countRestoredReplicas(ctx, base.configuration, reachable)
 	if err != nil {
 		return nil, err
 	}
+	forced, err := base.configuration.ForceFailoverAfter(restored.skipUnknownGenerations(generation), cluster, base.listVoterCandidates())
+	if err != nil {
+		return nil, err
+	}
+	forced.RecordRestoredShards(restored.listRestoredQuorums())
 	if err := options.checkStateAccepted(base); err != nil {
 		return nil, err
 	}

@@ -148,6 +148,7 @@ func TestStatusNamesTheRecoveryIfRestoredVotersOfAForcedClusterStartFirst(t *tes
 		time.Sleep(2 * pastLease)
 		f.waitForAwaitedStep(`"epochstore control recover"`)
 		require.NoError(f.t, f.recoverControlGroup())
+		f.restoreStaleShards(topology.ClusterB) // Two of its replicas are restored.
 		require.NoError(f.t, f.checkStatusAfterDrain("key", http.StatusOK))
 	})
 }

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/admin/problem"
+	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/feed"
 	"github.com/epochstore/epochstore/internal/operator"
-	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/tools/s3client"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -52,7 +52,28 @@ func TestStandbyOnBackupsGetsTheWritesOfItsLastSecond(t *testing.T) {
 		f.startStoppedMachines()
 		f.restoreStaleShards(b)
 		require.Value(f.operator.Switchover(newRecoveryContext(f.t), b))
-		knownbug.ExpectFailure(f.t, "operator11-01", f.checkStatusAfterDrain("last", http.StatusOK))
+		require.NoError(f.t, f.checkStatusAfterDrain("last", http.StatusOK))
+	})
+}
+
+// The watermarks of the restored witness are as old as the logs of cluster a, and cluster b has missed the upload.
+func TestPrimaryAndWitnessOnBackupsServeNothingWithoutAWriteOff(t *testing.T) {
+	runBucketTest(t, func(f bucketFixture) {
+		f.putResource("before", "", "content")
+		restorePrimary, restoreWitness := f.backUpFiles(topology.ClusterA), f.backUpFiles(topology.Witness)
+		f.stopSites(topology.ClusterB)
+		f.putResource("late", "", "content")
+		restorePrimary()
+		restoreWitness()
+		f.startStoppedMachines()
+		time.Sleep(2 * pastLease)
+		if err := f.recoverControlGroup(); !errors.Is(err, operator.ErrHasQuorum) {
+			require.NoError(f.t, err)
+		}
+		f.waitForProblem(problem.DisksOutdated, true)
+		if _, err := f.operator.RestoreShards(newRecoveryContext(f.t), topology.ClusterA, nil, false); !errors.Is(err, control.ErrUndrained) {
+			f.t.Fatalf("the restore without a write-off returned %v, expected %v", err, control.ErrUndrained)
+		}
 	})
 }
 
@@ -106,7 +127,7 @@ func TestMergeOfAnEarlierShardRestoreKeepsTheWritesOfTheForcedCluster(t *testing
 			require.NoError(f.t, f.wipeAndRestore(f.listMachines(topology.ClusterB)[1:]))
 		})
 		f.restoreStaleShards(topology.ClusterB)
-		knownbug.ExpectFailure(f.t, "operator11-03", f.checkStatusAfterDrain("forced", http.StatusOK))
+		require.NoError(f.t, f.checkStatusAfterDrain("forced", http.StatusOK))
 	})
 }
 
@@ -125,6 +146,6 @@ func TestClusterForcedOnBackupsFromBeforeARecoveryKeepsItsNewKeys(t *testing.T) 
 		}
 		f.restoreStaleShards(topology.ClusterB)
 		require.NoError(f.t, f.waitUntilReplicated())
-		knownbug.ExpectFailure(f.t, "operator11-04", f.checkStatusAfterDrain("forced", http.StatusOK))
+		require.NoError(f.t, f.checkStatusAfterDrain("forced", http.StatusOK))
 	})
 }

@@ -99,10 +99,20 @@ func TestControlVotersOnBackupsWaitForStoppedNodes(t *testing.T) {
 		f.startStoppedMachines()
 		f.requireNoControlLeader()
 		require.NoError(f.t, f.recoverControlGroup())
-		require.Value(f.operator.RestoreShards(newRecoveryContext(f.t), topology.ClusterB, nil, true)) // Two of its replicas are on voters.
+		f.restoreBothClusters() // Two replicas of each are on voters.
 		require.NoError(f.t, f.waitUntilReplicated())
 		f.requireBucketStatus(topology.ClusterA, http.MethodHead, "late", http.StatusOK)
 	})
+}
+
+// restoreBothClusters restores, with a write-off, the shards that have no leader. The restores of the two clusters wait for each other.
+func (d *deployment) restoreBothClusters() {
+	for _, site := range topology.Clusters {
+		require.Value(d.operator.RestoreShards(newRecoveryContext(d.t), site, nil, true))
+	}
+	for _, site := range topology.Clusters {
+		require.Value(d.operator.WaitUntilRestored(newRecoveryContext(d.t), site))
+	}
 }
 
 func TestDeploymentOnCurrentCopiesServesOnceEveryMemberRuns(t *testing.T) {
@@ -114,6 +124,8 @@ func TestDeploymentOnCurrentCopiesServesOnceEveryMemberRuns(t *testing.T) {
 		startAsRestored(members[1:]...)
 		f.requireNoControlLeader()
 		startAsRestored(members[0])
+		f.waitForProblem(problem.DisksOutdated, true)
+		f.restoreBothClusters()
 		require.NoError(f.t, f.waitUntilReplicated())
 		f.requireObjectStatus("before", http.StatusOK, "the object from before the copy")
 
@@ -175,7 +187,8 @@ func TestCurrentDisksDrainAfterRestoredOnesWereRefused(t *testing.T) {
 	})
 }
 
-func TestClusterOnCurrentCopiesDrainsAfterAnOrdinaryFailover(t *testing.T) {
+// No node can tell these copies from ones that lack the writes of the last second.
+func TestClusterOnCurrentCopiesNeedsAWriteOffAfterAnOrdinaryFailover(t *testing.T) {
 	runBucketTest(t, func(f bucketFixture) {
 		f.putResource("before", "", "content")
 		f.stopSites(topology.ClusterA)
@@ -184,6 +197,11 @@ func TestClusterOnCurrentCopiesDrainsAfterAnOrdinaryFailover(t *testing.T) {
 			m.disk = f.copyFiles(m.disk)
 			m.start()
 		}
+		f.waitForProblem(problem.DisksOutdated, true)
+		if _, err := f.operator.RestoreShards(newRecoveryContext(f.t), topology.ClusterA, nil, false); !errors.Is(err, control.ErrUndrained) {
+			f.t.Fatalf("the restore without a write-off returned %v, expected %v", err, control.ErrUndrained)
+		}
+		f.restoreStaleShards(topology.ClusterA)
 		require.NoError(f.t, f.waitUntilDrained())
 		f.requireObjectStatus("before", http.StatusOK, "the acknowledged object")
 	})
@@ -203,7 +221,7 @@ func TestStandbyOnRestoredDisksDoesNotDrainAfterARecovery(t *testing.T) {
 		require.NoError(f.t, f.recoverControlGroup(absent.id))
 		absent.start()
 		f.waitForProblem(problem.DisksOutdated, true)
-		require.Value(f.operator.RestoreShards(newRecoveryContext(f.t), topology.ClusterB, nil, true))
+		f.restoreBothClusters()
 		ended := require.Value(f.operator.WaitUntil(newRecoveryContext(f.t), func(c *control.Configuration) bool { return !c.HasUndrainedEpoch() }))
 		if skipped := ended.Epochs[1]; skipped.State != control.EpochAbandoned {
 			f.t.Errorf("the skipped epoch is %+v, expected %s", skipped, control.EpochAbandoned)

@@ -96,6 +96,7 @@ type Client struct {
 	onSuccessor         chan struct{}
 	lastMerge           completedMerge // Guarded by adoptLock.
 	inheritedWatermarks atomic.Pointer[control.NodeWatermarks]
+	promotedGeneration  atomic.Uint32 // See isPromotedOnRestoredDisks.
 	voterMarks          receivedVoterMarks
 	outbox              auditOutbox
 	links               linkMonitor
@@ -261,6 +262,9 @@ func (c *Client) installConfiguration(configuration *control.Configuration) erro
 		return err
 	}
 	c.inheritWatermarks(configuration)
+	if configuration.PromotesRestoredDisks(c.self.GetSite()) {
+		c.promotedGeneration.Store(configuration.GetGeneration())
+	}
 	previous := c.configuration.Swap(configuration)
 	if err := c.forgetSuccessor(configuration); err != nil {
 		c.options.Logger.Warn("obsolete record of a forced failover not removed", "error", err)

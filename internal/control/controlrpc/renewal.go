@@ -78,7 +78,7 @@ func (c *Client) renewLeases(ctx context.Context) {
 		c.inheritedWatermarks.CompareAndSwap(request.InheritedWatermarks, nil)
 		c.replicas.SetNewShards(answer.response.NewShards) // It precedes ConfirmWatermarks, which admits proposals.
 		if !areWatermarksConfirmed && !answer.response.AreWatermarksWithheld {
-			if c.GetConfiguration().HasIncompleteWatermarks(c.self.GetSite()) {
+			if !c.isPromotedOnRestoredDisks() {
 				c.replicas.MarkWatermarksIncomplete()
 			}
 			c.replicas.ConfirmWatermarks(answer.response.StoredWatermarks)

@@ -41,3 +41,9 @@ func (c *Client) adoptFromMembers(ctx context.Context) []topology.NodeID {
 		return err
 	})
 }
+
+// isPromotedOnRestoredDisks reports whether this process took part in the forced failover of its cluster that started the present control group.
+func (c *Client) isPromotedOnRestoredDisks() bool {
+	known := c.GetConfiguration()
+	return known.PromotesRestoredDisks(c.self.GetSite()) || (known.GetGeneration() > 0 && c.promotedGeneration.Load() == known.GetGeneration())
+}

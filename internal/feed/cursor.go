@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
@@ -23,6 +24,10 @@ var (
 const (
 	cursorFormat   = 1
 	checksumLength = 4
+	// accessStampShift puts Cursor.AccessStamp above the byte of flags, where an earlier release ignores it.
+	accessStampShift = 8
+	// mixedAccessStamp is even, unlike that of any settings.
+	mixedAccessStamp = 2
 )
 
 // Cursor is a consumer's progress in some shards of one feed. It is valid on both clusters.
@@ -35,6 +40,8 @@ type Cursor struct {
 	IsCaughtUp                              bool          // The last request read every shard to its end.
 	Shards                                  []ShardCursor // In ascending order, and never empty.
 	Inventory                               InventoryCursor
+	// AccessStamp identifies the bucket's settings that determined the owners and grants in the consumer's events. Zero means unknown.
+	AccessStamp uint32
 }
 
 // ShardCursor is the part of a Cursor for one shard.
@@ -82,6 +89,9 @@ func JoinCursors(cursors []*Cursor) *Cursor {
 		joined.Shards = append(joined.Shards, cursor.Shards...)
 		joined.Epoch, joined.DrainedThrough = min(joined.Epoch, cursor.Epoch), min(joined.DrainedThrough, cursor.DrainedThrough)
 		joined.FeedID, joined.AbandonedThrough = min(joined.FeedID, cursor.FeedID), min(joined.AbandonedThrough, cursor.AbandonedThrough)
+		if joined.AccessStamp = cmp.Or(joined.AccessStamp, cursor.AccessStamp); cursor.AccessStamp != 0 && cursor.AccessStamp != joined.AccessStamp {
+			joined.AccessStamp = mixedAccessStamp
+		}
 	}
 	slices.SortFunc(joined.Shards, func(x, y ShardCursor) int { return int(x.Shard) - int(y.Shard) })
 	return &joined
@@ -145,12 +155,12 @@ func (c *cursorCodec) transferVersion(version *object.Version) {
 }
 
 func (c *cursorCodec) transferCursor(cursor *Cursor) {
-	var caughtUpFlag uint8
+	flags := uint64(cursor.AccessStamp) << accessStampShift
 	if cursor.IsCaughtUp {
-		caughtUpFlag = 1
+		flags |= 1
 	}
 	shardCount := uint32(len(cursor.Shards))
-	transferInteger(c, &caughtUpFlag)
+	transferInteger(c, &flags)
 	transferInteger(c, &shardCount)
 	transferInteger(c, &cursor.BucketStamp)
 	transferInteger(c, &cursor.FeedID)
@@ -158,7 +168,8 @@ func (c *cursorCodec) transferCursor(cursor *Cursor) {
 		transferInteger(c, epoch)
 	}
 	if c.isDecoding {
-		cursor.IsCaughtUp, cursor.Shards = caughtUpFlag != 0, make([]ShardCursor, min(int(shardCount), len(c.data)))
+		cursor.AccessStamp = uint32(flags >> accessStampShift)
+		cursor.IsCaughtUp, cursor.Shards = flags&1 != 0, make([]ShardCursor, min(int(shardCount), len(c.data)))
 	}
 	for index := range cursor.Shards {
 		shard := &cursor.Shards[index]

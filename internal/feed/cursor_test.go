@@ -14,7 +14,7 @@ import (
 )
 
 func makeCursor(shardCount int) *Cursor {
-	cursor := &Cursor{BucketStamp: 1 << 60, FeedID: 9, Epoch: 3, DrainedThrough: 2, IsCaughtUp: true, Shards: Partition{}.ListShards(shardCount)}
+	cursor := &Cursor{BucketStamp: 1 << 60, FeedID: 9, Epoch: 3, DrainedThrough: 2, IsCaughtUp: true, AccessStamp: 1<<32 - 1, Shards: Partition{}.ListShards(shardCount)}
 	cursor.Inventory = InventoryCursor{RemainingCount: 1, InventoryPosition: InventoryPosition{Name: "a/b", Version: object.Version{Epoch: 1, Sequence: 7}}}
 	for index := range cursor.Shards {
 		position := Position{Index: 1 << 34, Seen: Vector{{Epoch: 3, Sequence: 1 << 34}, object.Epoch(3).GetEndVersion()}}

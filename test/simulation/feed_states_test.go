@@ -144,3 +144,21 @@ func TestFeedReportsADrainedUploadWithoutItsRevokedGrant(t *testing.T) {
 		consumer.requireStoreState(topology.ClusterB)
 	})
 }
+
+func TestChangeOfEffectiveGrantsAsksConsumersForAnInventory(t *testing.T) {
+	runFeedTest(t, func(f versionFixture) {
+		const a = topology.ClusterA
+		f.putWithACL(a, s3client.Request{Key: "photo"}, "public-read")
+		cursor := f.readChanges(a).Cursor
+		f.putResource("", "publicAccessBlock=", "<PublicAccessBlockConfiguration><BlockPublicPolicy>true</BlockPublicPolicy></PublicAccessBlockConfiguration>")
+		cursor = f.requireEvents(a, cursor).Cursor
+		for _, setting := range [][2]string{
+			{"publicAccessBlock=", "<PublicAccessBlockConfiguration><IgnorePublicAcls>true</IgnorePublicAcls></PublicAccessBlockConfiguration>"},
+			{"publicAccessBlock=", "<PublicAccessBlockConfiguration></PublicAccessBlockConfiguration>"},
+			{"ownershipControls=", "<OwnershipControls><Rule><ObjectOwnership>BucketOwnerEnforced</ObjectOwnership></Rule></OwnershipControls>"},
+		} {
+			f.putResource("", setting[0], setting[1])
+			cursor = f.requireEvents(a, f.requireEvents(a, cursor, "reconcile").Cursor).Cursor
+		}
+	})
+}

@@ -66,6 +66,7 @@ func (r *Reader) ReadEvents(ctx context.Context, request Request) (*Result, erro
 	}
 	result := &Result{Cursor: cursor}
 	r.addEpochMarkers(result)
+	r.addAccessMarker(result)
 	if cursor.Inventory.RemainingCount > 0 {
 		return result, r.readInventory(ctx, request, result)
 	}
@@ -177,6 +178,18 @@ func (r *Reader) addEpochMarkers(result *Result) {
 	}
 }
 
+// addAccessMarker reports a change of the settings that addEvents applies, which changes objects without any entry.
+func (r *Reader) addAccessMarker(result *Result) {
+	if r.hasOutdatedAccess(result.Cursor) {
+		result.requireInventory("the bucket's public access block, ownership controls, policy or ACL have changed which grants or owners are effective")
+	}
+	result.Cursor.AccessStamp = r.Bucket.ComputeAccessStamp()
+}
+
+func (r *Reader) hasOutdatedAccess(cursor *feed.Cursor) bool {
+	return cursor.AccessStamp != 0 && cursor.AccessStamp != r.Bucket.ComputeAccessStamp()
+}
+
 // requireInventory adds a marker, unless the result has one.
 func (r *Result) requireInventory(reason string) {
 	if !r.needsInventory {
@@ -278,7 +291,7 @@ func (r *Reader) readInventory(ctx context.Context, request Request, result *Res
 
 // WaitForChanges returns true once a read may find an event after cursor, and false after about waitTimeout.
 func (r *Reader) WaitForChanges(ctx context.Context, cursor *feed.Cursor) bool {
-	if !cursor.IsCaughtUp || cursor.FeedID != r.Bucket.FeedID || r.Configuration.Epoch > cursor.Epoch || r.Configuration.DrainedThrough > cursor.DrainedThrough ||
+	if !cursor.IsCaughtUp || r.hasOutdatedAccess(cursor) || cursor.FeedID != r.Bucket.FeedID || r.Configuration.Epoch > cursor.Epoch || r.Configuration.DrainedThrough > cursor.DrainedThrough ||
 		slices.ContainsFunc(cursor.Shards, func(position feed.ShardCursor) bool {
 			return position.Cluster != r.Cluster || int(position.Shard) >= r.Configuration.ShardCount
 		}) {

@@ -154,7 +154,7 @@ func (s *subscription) deliverBatch(ctx context.Context) (isCaughtUp bool, err e
 	}
 	records := s.makeRecords(bucket, batch.Changes)
 	messages := encodeRecords(destination, records)
-	if isRestored || (s.delivery.Cluster == 0 && s.mayHaveMissedStart()) || batch.Gap != feed.GapNone {
+	if isRestored || (s.delivery.Cluster == 0 && s.mayHaveMissedStart(next.Incarnations)) || batch.Gap != feed.GapNone {
 		reason := fmt.Sprintf("events of shard %d have expired, or the shard was restored or rebuilt, or missed the start of its feed or of the rule", s.ID)
 		messages = append([][]byte{encodeNotice("epochstore:Reconcile", bucket.Name, reason, s.options.Now())}, messages...)
 	}
@@ -183,11 +183,12 @@ func (s *subscription) deliverBatch(ctx context.Context) (isCaughtUp bool, err e
 }
 
 // mayHaveMissedStart reports whether the entries from the rules' revision on may lack a change that became readable after it.
-func (s *subscription) mayHaveMissedStart() bool {
+// incarnations is feed.Delivery.Incarnations. Above zero, the shard may have lost its Delivery together with delivered changes.
+func (s *subscription) mayHaveMissedStart(incarnations uint64) bool {
 	start := s.key.start
 	if start.Epoch == s.key.epoch { // This primary started its feed before it acknowledged the rules.
 		return false
 	}
 	// A change that was undrained then precedes that revision in the feed of its own cluster.
-	return start.HasUndrainedEpoch || s.Shard.OpenFeed(s.key.bucket).FloorRevision >= start.Revision
+	return incarnations > 0 || start.HasUndrainedEpoch || s.Shard.OpenFeed(s.key.bucket).FloorRevision >= start.Revision
 }

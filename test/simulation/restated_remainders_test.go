@@ -121,8 +121,8 @@ func TestUndoKeepsATagEditThatWasMadeOnOlderContent(t *testing.T) {
 			}
 		})
 		f.requireUndo(firstEpochUndo, keys...)
-		f.requireReplicatedStatus("bound", http.StatusOK) // The drain would have cancelled its edit.
-		for _, key := range keys[1:] {
+		for _, key := range keys {
+			f.requireFamilyTag(key, key != "bound") // The drain would have cancelled the edit of "bound".
 			require.NoError(f.t, f.checkReadIsDenied(key))
 		}
 	})

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"fmt"
 	"net/http"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/epochstore/epochstore/internal/admin"
 	"github.com/epochstore/epochstore/internal/admin/problem"
 	"github.com/epochstore/epochstore/internal/testutil/require"
+	"github.com/epochstore/epochstore/internal/tools/chaos"
 	"github.com/epochstore/epochstore/internal/tools/s3client"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -23,6 +25,18 @@ func (f versionFixture) setFamilyDenyPolicy() {
 		{"Effect": "Deny", "Principal": "*", "Action": "s3:GetObject", "Resource": "arn:aws:s3:::simulation/*",
 		"Condition": {"StringEquals": {"s3:ExistingObjectTag/audience": "family"}}}]}`
 	f.requireStatus(topology.ClusterA, s3client.Request{Method: http.MethodPut, Query: "policy=", Body: []byte(policy)}, http.StatusNoContent, "the policy")
+}
+
+// requireFamilyTag reads the tags as the owner. Another user's read cannot show them, because unconfirmed tags match every Deny.
+func (f versionFixture) requireFamilyTag(key string, expected bool) {
+	f.t.Helper()
+	require.NoError(f.t, f.waitForStatus(chaos.CheckDrained))
+	for _, site := range topology.Clusters {
+		tags := f.requireStatus(site, s3client.Request{Method: http.MethodGet, Key: key, Query: "tagging="}, http.StatusOK, "the tags of "+key).Body
+		if bytes.Contains(tags, []byte("<Value>family</Value>")) != expected {
+			f.t.Errorf("key %q has the tags %s on cluster %s, expected audience=family: %t", key, tags, site, expected)
+		}
+	}
 }
 
 // Cluster b has no content of "deleted" and "kept" when it edits their tags. The other two keys are controls.
@@ -45,6 +59,7 @@ func TestUndoExposesNoUnshippedKeyWhoseTagsWereEdited(t *testing.T) {
 		require.NoError(f.t, f.checkReadIsDenied("deleted"))
 		require.NoError(f.t, f.checkReadIsDenied("kept"))
 		require.NoError(f.t, f.checkReadIsDenied("shipped"))
+		f.requireFamilyTag("shipped", true)
 	})
 }
 

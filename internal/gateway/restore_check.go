@@ -96,14 +96,20 @@ func (o *Object) checkBody(ctx context.Context) error {
 	})
 }
 
-// checkNotPublished refuses a name under which the policy of bucket lets everyone read an object that it does not publish under request.Key.
+// checkNotPublished refuses a name under which the policy of bucket lets anonymous users read an object that it does not publish under request.Key.
+// It compares the names for a client that meets no condition on its address or headers, and for one that meets each.
 func (g *Gateway) checkNotPublished(bucket Bucket, request Restoration) error {
-	isPublished := func(name string) bool {
-		read := policy.Request{Action: policy.GetObject, Key: name, Time: g.now(), IsSecure: true} // Without a Record, no tag grants anything.
-		return bucket.Policy.IsPublic() && !bucket.PublicAccessBlock.RestrictsBuckets && bucket.Policy.EvaluateRequest(&read) == policy.Allow
+	if !bucket.Policy.IsPublic() || bucket.PublicAccessBlock.RestrictsBuckets {
+		return nil
 	}
-	if isPublished(request.NewKey) && (request.NewBucket != "" || !isPublished(request.Key)) {
-		return fmt.Errorf("the policy of bucket %q lets everyone read key %q, so the object would not be private; choose another key", bucket.Name, request.NewKey)
+	for _, isFromAnyClient := range []bool{false, true} {
+		isPublished := func(name string) bool { // Without a Record, no tag grants anything.
+			read := policy.Request{Action: policy.GetObject, Key: name, Time: g.now(), IsSecure: true, IsFromAnyClient: isFromAnyClient}
+			return bucket.Policy.EvaluateRequest(&read) == policy.Allow
+		}
+		if isPublished(request.NewKey) && (request.NewBucket != "" || !isPublished(request.Key)) {
+			return fmt.Errorf("the policy of bucket %q lets anonymous users read key %q, so the object would not be private; choose another key", bucket.Name, request.NewKey)
+		}
 	}
 	return nil
 }

@@ -106,6 +106,25 @@ func TestRestoreRefusesANameThatPublishesTheObject(t *testing.T) {
 	})
 }
 
+func TestRestoreRefusesANameThatIsPublicForSomeClients(t *testing.T) {
+	const isFromWebsite, isCrawler = `"StringLike": {"aws:Referer": "https://www.example.com/*"}`, `"StringNotLike": {"aws:UserAgent": "Mozilla*"}`
+	runVersionTest(t, func(f versionFixture) {
+		f.retainPhoto("first")
+		restoration := gateway.Restoration{Bucket: "simulation", Key: "photo", Epoch: 1, NewKey: "public/photo"}
+		for _, statements := range [][]string{
+			{formatReadStatement("Allow", "public/*", isFromWebsite)},
+			{formatReadStatement("Allow", "public/*", ""), formatReadStatement("Deny", "*", isCrawler)},
+			{formatReadStatement("Allow", "*", ""), formatReadStatement("Deny", "photo*", isCrawler)},
+		} {
+			f.setPolicyStatements(topology.ClusterB, statements...)
+			_, err := f.admin.RestoreObject(f.t.Context(), restoration)
+			requireErrorText(f.t, err, "would not be private")
+		}
+		f.setPolicyStatements(topology.ClusterB, formatReadStatement("Allow", "*", isFromWebsite)) // It opens both names alike.
+		require.Value(f.admin.RestoreObject(f.t.Context(), restoration))
+	})
+}
+
 func TestRestoreReplacesNoUnshippedUpload(t *testing.T) {
 	const a, b = topology.ClusterA, topology.ClusterB
 	runVersionTest(t, func(f versionFixture) {

@@ -71,7 +71,7 @@ func (c *condition) holdsFor(request *Request, effect Decision) bool {
 	switch {
 	case key.actions&request.Action == 0:
 		return c.acceptsValues(request, nil)
-	case key.isDeferrable && request.IsPreliminary:
+	case key.isDeferrable && request.IsPreliminary, key.variesByClient && request.IsFromAnyClient:
 		return effect == Allow
 	case key.isUnknown != nil && key.isUnknown(request):
 		return effect == Deny

@@ -25,6 +25,7 @@ type conditionKey struct {
 	getValues        func(*Request) []string
 	isUnknown        func(*Request) bool // May be nil.
 	isDeferrable     bool                // See Request.IsPreliminary.
+	variesByClient   bool                // See Request.IsFromAnyClient.
 	identifiesClient bool
 	needsVersion4    bool // The nodes of cluster version 3 do not know the key.
 	isExistingTag    bool
@@ -37,11 +38,11 @@ var conditionKeys = map[string]*conditionKey{
 	"aws:currenttime": {valueType: typeDate, actions: allActions, getValues: getUnixTime},
 	"aws:epochtime":   {valueType: typeDate | typeNumber, actions: allActions, getValues: getUnixTime},
 	"aws:securetransport": {
-		valueType: typeBoolean | typeString, actions: allActions,
+		valueType: typeBoolean | typeString, actions: allActions, variesByClient: true,
 		getValues: func(r *Request) []string { return []string{strconv.FormatBool(r.IsSecure)} },
 	},
 	"aws:sourceip": {
-		valueType: typeAddress, actions: allActions, identifiesClient: true,
+		valueType: typeAddress, actions: allActions, identifiesClient: true, variesByClient: true,
 		getValues: func(r *Request) []string { return []string{r.SourceAddress.String()} },
 		isUnknown: func(r *Request) bool { return !r.SourceAddress.IsValid() },
 	},
@@ -120,7 +121,10 @@ func findConditionKey(name string, actions Action) (*conditionKey, error) {
 }
 
 func newHeaderKey(name string) *conditionKey {
-	return &conditionKey{valueType: typeString, actions: allActions, getValues: func(r *Request) []string { return findValue(r.Headers, name) }}
+	return &conditionKey{
+		valueType: typeString, actions: allActions, variesByClient: true,
+		getValues: func(r *Request) []string { return findValue(r.Headers, name) },
+	}
 }
 
 func newQueryKey(name string, types valueType) *conditionKey {

@@ -34,6 +34,8 @@ type Request struct {
 	// IsPreliminary resolves the conditions on Record, Tags, Lock and WriteHeaders in the
 	// user's favor. The caller must evaluate those in another Request.
 	IsPreliminary bool
+	// IsFromAnyClient resolves the conditions on IsSecure, SourceAddress and Headers in the user's favor.
+	IsFromAnyClient bool
 
 	User     object.UserID // Empty if anonymous.
 	UserName string

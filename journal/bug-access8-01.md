@@ -21,3 +21,5 @@ Likewise, an edit that a delete has overwritten before it shipped is in the copy
 | Hold the edit of a key without content, and merge it as a predecessor | The listing, the reports and the choice of a source assume that a copy is content or a marker. It does not cover an eviction |
 | Let the tags of every restored object match each `Deny` | Under such a policy nobody, not even the owner, could read a restored object until its tags were set again |
 | Do that only where an edit may be lost | Nothing records such an edit, so that is every unshipped upload, and every key of a shard that has evicted a copy |
+
+**Independent test.** The changed tests require more of the access, but a 403 no longer shows that an edit was restored, so they now read the tags too.

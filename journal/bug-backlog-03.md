@@ -11,3 +11,5 @@ A change of leader gave a key two dirty entries. The second drained early, and a
 **Cause.** When the first entry's turn came, the record was the peer's, so every register counted as superseded. Only a deferred entry was compared with a later one.
 
 **Fix.** `ComputeResult` counts the entry as applied if the key's later entry of the same epoch has an early result with nothing superseded, and no copy is retained. The leader computes results, so no log entry changes its effect.
+
+**Independent test.** The original case passes on real processes, and a review of the change found no fault.

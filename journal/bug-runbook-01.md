@@ -21,3 +21,5 @@ That case is now exempt, because there the primary provably has every copy: `are
 A comparison needs the stopped cluster's list, or a digest that changes with every delete. So after a second change of epoch the command also refuses where the other cluster has every copy.
 
 **Limits.** The record follows the shard by a report interval for its first copy, and by up to 5 s for later ones. A seed that lags by less can lose those without a question.
+
+**Independent test.** The exemption of the old primary lost no copy after an upgrade from cluster version 4 and did not cover removed unshipped versions, but a refusal for another reason hides the held copies: [recovery11-01](bug-recovery11-01.md).

@@ -12,3 +12,5 @@ The standby was stopped on intact disks, and every fragment of four objects was 
 
 **Fix.** Before either command discards a replica, each source shard's leader reads and verifies every body, as for `verify --bodies`. An unreadable one refuses the command, so the reproducer's `rebuild` is refused and the old standby repairs the objects.
 The read can take hours. A command that the control group would refuse for an undrained epoch therefore fails before it, and after it the command checks again that the replicas have not returned.
+
+**Independent test.** The read refuses undetected damage, but a `--write-off` that is needed for another reason skips it unannounced: [recovery11-01](bug-recovery11-01.md).

@@ -14,3 +14,5 @@ A superseded upload had the tag `audience=everyone`, which the owner revoked on 
 
 A new name can publish an object too, if the policy protected it by its prefix. `restore` now refuses a name that anonymous users may read, unless they may read the old one too.
 It does not compare the access of named users: the operator chooses the name, and may choose it for them.
+
+**Independent test.** Unconfirmed tags granted nothing, but the check of the new name missed policies with a condition on the client: [recovery11-03](bug-recovery11-03.md).

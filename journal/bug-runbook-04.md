@@ -11,3 +11,5 @@ A policy allowed reads if `audience` was not `family`. The undo restored an obje
 **Cause.** Both protections enumerated forms of policies. The refusal looked only at `Deny` statements, and the empty alternative tag set satisfies a negated condition.
 
 **Fix.** Every restored object has [unconfirmed tags](unconfirmed-tags.md), which do not depend on the form of the policy. Below cluster version 5, any condition on a tag needs `--accept-tags`.
+
+**Independent test.** Under eight forms of policy, no restored object, copy or self-copy was public until its tags were set, with and without versioning.

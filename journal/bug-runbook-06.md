@@ -18,3 +18,5 @@ The source had the same flaw: only the primary was asked for purges, so an undra
 
 `--dry-run` was computed in the client, and so showed no refusal. It now runs the same function up to the write. It has its own RPC method, because an earlier release would ignore a new field and write.
 During an upgrade, a node of 1.3.0 answers it with an error.
+
+**Independent test.** 192 restores during an outage and the drain that followed replaced none of 12 unshipped uploads, and a dry run wrote nothing, also on nodes of 1.3.0.

@@ -16,3 +16,5 @@ The date is the tombstone's, so a standby that merges the delete late reaches th
 **Rejected.** A held marker for every unversioned delete adds a row per delete for the whole period. Never restoring overwritten content would lose a key that was overwritten and deleted within it.
 
 **Limits.** Deletes from before cluster version 5 have left no date. A delete dates the first 16 copies of its key.
+
+**Independent test.** The fix holds for single and batch deletes, and with versioning suspended or enabled later, but not for versions that are removed by ID: [recovery11-02](bug-recovery11-02.md).

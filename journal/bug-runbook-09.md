@@ -23,3 +23,5 @@ A fragment that was written before the swap can be committed after the new inven
 
 **Limits.** Without `disk add`, the flag can be a second late. Older files that are deleted in place while the latest stays are found by the periodic inventory, as before.
 An inventory lists names, so a truncated file is found by a read or the scrub.
+
+**Independent test.** Three other swaps without `disk add` (files deleted in place, a replaced `fragments` directory, a symbolic link during a pause) were repaired before full strength was reported, and no object was lost.

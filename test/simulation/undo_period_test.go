@@ -37,6 +37,28 @@ func TestUndoRevivesNoKeyThatWasDeletedAfterThePeriod(t *testing.T) {
 	})
 }
 
+// The first version is removed in the period, and the second after it.
+func TestUndoRevivesNoKeyWhoseLastVersionWasRemovedAfterThePeriod(t *testing.T) {
+	const b, offset = topology.ClusterB, 2 * control.HoldDuration
+	runVersionTest(t, func(f versionFixture) {
+		f.enableVersioning()
+		first := f.putWithACL(topology.ClusterA, s3client.Request{Key: "contract", Body: []byte("first")}, "private")
+		f.runFailback(func(topology.Site) {}, func(topology.Site) {})
+		second := f.putWithACL(b, s3client.Request{Key: "contract", Body: []byte("second")}, "private")
+		f.deleteVersion(b, "contract", first)
+		require.NoError(f.t, f.waitForStatus(chaos.CheckDrained))
+		runWithClockOffset(f.machines, offset)
+		f.client.ClockOffset = offset
+		f.deleteVersion(b, "contract", second)
+		require.NoError(f.t, f.waitForStatus(chaos.CheckDrained))
+		var violation error
+		if require.Value(f.admin.UndoRemovals(f.t.Context(), firstEpochUndo, func(key admin.UndoneKey) error { return key.Error })).RestoredCount > 0 {
+			violation = errors.New("the undo revived a key that had content until after the period")
+		}
+		knownbug.ExpectFailure(f.t, "recovery11-02", violation)
+	})
+}
+
 // The seed of cluster b predates an overwrite that shipped, and an unshipped delete follows that.
 func TestUndoAfterShardRestoreWritesNoContentOlderThanTheDeletedOne(t *testing.T) {
 	const a, b = topology.ClusterA, topology.ClusterB

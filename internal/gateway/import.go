@@ -10,7 +10,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/epochstore/epochstore/internal/base/codec"
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
@@ -19,13 +21,17 @@ import (
 
 // Errors of an import. None had an effect.
 var (
-	ErrImportClosed = errors.New("the import is closed")
-	ErrETagMismatch = errors.New("the ETag is not the MD5 digest of the bytes")
+	ErrImportClosed   = errors.New("the import is closed")
+	ErrETagMismatch   = errors.New("the ETag is not the MD5 digest of the bytes")
+	ErrImportTooLarge = errors.New("the metadata and part lists of the key's versions exceed 15 MiB")
 	// ErrNotImported wraps the reason why a request could not import its key. It reveals that the key has no record, and often that the source has it.
 	ErrNotImported = errors.New("the key has not been imported")
 
 	errImportUnsettled = fmt.Errorf("%w, so the key cannot be imported yet", ErrKeyUnsettled)
 )
+
+// maxImportSize bounds the records and inline bodies of one key, which one command holds. It leaves room for that command's other fields.
+const maxImportSize = multiraft.MaxCommandBytes - 1<<20
 
 // importUser gives all imports together the share of one user. No user ID contains a colon.
 const importUser object.UserID = "system:import"
@@ -105,11 +111,12 @@ type KeyImport struct {
 	// State is that of the key when the KeyImport began. If it has a record, nothing can be added.
 	State shard.ImportState
 
-	gateway *Gateway
-	bucket  Bucket
-	write   *pendingWrite
-	inline  []byte
-	blobs   []*storedBody
+	gateway     *Gateway
+	bucket      Bucket
+	write       *pendingWrite
+	inline      []byte
+	blobs       []*storedBody
+	recordsSize int // Of the encoded write.Imported.
 }
 
 // BeginImport reads the state of a key on the primary. It fails with ErrKeyUnsettled if the key has no record
@@ -164,6 +171,9 @@ func (k *KeyImport) AddVersion(ctx context.Context, version *SourceVersion) erro
 	}
 	record := metadata.makeRecord()
 	record.Content, record.Headers.ModifiedAt = content, version.ModifiedAt
+	if k.recordsSize += len(codec.Encode(&record)); k.recordsSize+len(k.inline) > maxImportSize {
+		return ErrImportTooLarge
+	}
 	k.write.Imported = append(k.write.Imported, record)
 	return nil
 }

@@ -168,7 +168,7 @@ func (j *job) addVersion(ctx context.Context, keyImport *gateway.KeyImport, name
 	if err != nil {
 		return err
 	}
-	if err = keyImport.AddVersion(ctx, described); errors.Is(err, gateway.ErrBodyTooLarge) {
+	if err = keyImport.AddVersion(ctx, described); errors.Is(err, gateway.ErrBodyTooLarge) || errors.Is(err, gateway.ErrImportTooLarge) {
 		return fmt.Errorf("%w: %w", errUnsupported, err)
 	}
 	return err

@@ -66,6 +66,11 @@ func (m *mockSource) ServeHTTP(writer http.ResponseWriter, request *http.Request
 		m.listObjects(writer, query)
 	case query.Has("tagging"):
 		fmt.Fprint(writer, "<Tagging><TagSet><Tag><Key>name</Key><Value>value</Value></Tag></TagSet></Tagging>")
+	case query.Has("acl") && key == "":
+		fmt.Fprint(writer, "<AccessControlPolicy><Owner><ID>administrator</ID></Owner></AccessControlPolicy>")
+	case query.Has("acl"): // The key names its uploader.
+		fmt.Fprintf(writer, `<AccessControlPolicy><Owner><ID>%[1]s</ID></Owner><AccessControlList>
+			<Grant><Grantee><ID>%[1]s</ID></Grantee><Permission>FULL_CONTROL</Permission></Grant></AccessControlList></AccessControlPolicy>`, key)
 	case key == "":
 		fmt.Fprint(writer, "<VersioningConfiguration/>")
 	case index < 0 || m.entries[index].isMarker:

@@ -50,6 +50,7 @@ type source struct {
 	client *http.Client
 	// isEpochstore is set by a response of another deployment, whose dates need not be in the order of its versions.
 	isEpochstore atomic.Bool
+	bucketOwner  atomic.Pointer[string] // Nil until it is read, and empty if the source does not show it.
 }
 
 func newSource(description control.ImportSource, secretsKey *pki.SecretsKey) (*source, error) {

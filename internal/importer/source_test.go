@@ -8,7 +8,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/gateway"
+	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 )
 
@@ -153,6 +155,17 @@ func TestSourceThatMayLackWritesIsUnavailable(t *testing.T) {
 		_, listingErr := s.findKey(t.Context(), "absent")
 		if _, readErr := s.readCurrentState(t.Context(), "absent"); !errors.Is(listingErr, errSourceUnavailable) || !errors.Is(readErr, errSourceUnavailable) {
 			t.Errorf("headers %v give the errors %v and %v, expected %v", headers, listingErr, readErr, errSourceUnavailable)
+		}
+	}
+}
+
+func TestUploadersGrantIsKeptOrReported(t *testing.T) {
+	s := new(mockSource).startSource(t)
+	s.Grantees = map[string]object.UserID{"mapped": "alice"}
+	for uploader, expected := range map[string][]object.Grant{"administrator": nil, "unmapped": nil, "mapped": {{Grantee: "alice", Permission: object.PermissionFullControl}}} {
+		reader := versionReader{source: s, bucket: gateway.Bucket{Bucket: &control.Bucket{Owner: "owner"}}, name: uploader}
+		if grants, err := reader.readGrants(t.Context()); !slices.Equal(grants, expected) || errors.Is(err, errUnsupported) != (uploader == "unmapped") {
+			t.Errorf("the upload of %q has grants %v and error %v, expected %v, and an error only if unmapped", uploader, grants, err, expected)
 		}
 	}
 }

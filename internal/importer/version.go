@@ -144,7 +144,7 @@ func (r *versionReader) readTags(ctx context.Context) (tags []object.Pair, err e
 	return tags, nil
 }
 
-// readGrants returns the grants to others than the version's owner, who becomes the owner of the bucket.
+// readGrants returns the grants to others than the owner of the source's bucket, whom the owner of the bucket here replaces.
 func (r *versionReader) readGrants(ctx context.Context) (grants []object.Grant, err error) {
 	if r.headers.Get("Server") == "MinIO" { // It has no object ACLs, and answers with a constant.
 		return nil, nil
@@ -165,10 +165,14 @@ func (r *versionReader) readGrants(ctx context.Context) (grants []object.Grant, 
 	for _, stated := range document.Grants {
 		grant := object.Grant{Grantee: groupsByURI[stated.Grantee.URI], Permission: permissionsByName[stated.Permission]}
 		if stated.Grantee.URI == "" {
-			if stated.Grantee.ID == document.Owner.ID {
-				continue
-			}
 			grant.Grantee = r.source.Grantees[stated.Grantee.ID]
+			if stated.Grantee.ID == document.Owner.ID {
+				if isReplaced, err := r.isReplacedOwner(ctx, stated.Grantee.ID); err != nil {
+					return nil, err
+				} else if isReplaced {
+					continue
+				}
+			}
 		}
 		switch {
 		case grant.Grantee == "" || grant.Permission == 0:
@@ -179,4 +183,22 @@ func (r *versionReader) readGrants(ctx context.Context) (grants []object.Grant, 
 		grants = append(grants, grant)
 	}
 	return grants, nil
+}
+
+// isReplacedOwner reports whether the owner of the bucket here stands for id, the owner of the version in the source.
+func (r *versionReader) isReplacedOwner(ctx context.Context, id string) (bool, error) {
+	if user, isMapped := r.source.Grantees[id]; isMapped {
+		return user == r.bucket.Owner, nil
+	}
+	owner := r.source.bucketOwner.Load()
+	if owner == nil {
+		var document struct{ Owner struct{ ID string } }
+		err := retryWhileUnavailable(ctx, func() error { return r.source.readDocument(ctx, "", url.Values{"acl": {""}}, &document) })
+		if err != nil && !errors.Is(err, errUnsupported) && !isNotImplemented(err) {
+			return false, err
+		}
+		owner = &document.Owner.ID
+		r.source.bucketOwner.Store(owner)
+	}
+	return *owner == id || *owner == "", nil
 }

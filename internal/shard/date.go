@@ -87,6 +87,7 @@ const maxGatewayOffset = 60_000
 // setDate dates record, whose headers w has replaced. previous is the record that reads have returned so far.
 func (w *Write) setDate(tx *transaction, record, previous *object.Record) (err error) {
 	if len(w.Imported) > 0 { // It keeps the source's date.
+		w.markSharedImportDate(record)
 		return tx.recordDate(w.Key, record)
 	}
 	clock, dates, version := w.leaderClock, &tx.state.Dates, tx.state.Version

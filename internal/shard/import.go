@@ -171,6 +171,21 @@ func (w *Write) importKey(tx *transaction, result *WriteResult) (WriteStatus, er
 	return StatusApplied, nil
 }
 
+// markSharedImportDate marks the date of record, one of w.Imported, if another of them with content has its second.
+func (w *Write) markSharedImportDate(record *object.Record) {
+	if w.ClusterVersion < release.VersionRecoveryRules || !record.HasContent() {
+		return
+	}
+	date, sharingCount := record.GetDate(), 0
+	for index := range w.Imported {
+		if other := &w.Imported[index]; !other.Content.Flags.IsDeleteMarker() && object.GetNextSecond(other.Headers.ModifiedAt) == object.GetNextSecond(date.Time) {
+			sharingCount++
+		}
+	}
+	date.IsShared = sharingCount > 1
+	record.SetDate(date)
+}
+
 func (w *Write) checkImport(tx *transaction) (WriteStatus, error) {
 	if revision, err := loadImportRevision(tx.batch); err != nil || w.Revision < revision {
 		return StatusBucketFenced, err // The import may have been closed, and the key's tombstone collected.

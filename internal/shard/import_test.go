@@ -87,3 +87,21 @@ func TestImportStateListsRemovalsByTheirSequenceNumbers(t *testing.T) {
 		t.Errorf("the removals are %+v, expected %+v", actual, expected)
 	}
 }
+
+func TestImportedVersionsOfOneSecondShareTheirDate(t *testing.T) {
+	for _, clusterVersion := range []release.ClusterVersion{release.VersionSettledKeys, release.VersionRecoveryRules} {
+		replica, key := newTestLink(t).a, makeNamedKey("key")
+		write := &Write{Operation: OperationImport, Key: key, Versioning: VersioningEnabled, ClusterVersion: clusterVersion}
+		for _, date := range []int64{1000, 2100, 2900} {
+			write.Imported = append(write.Imported, object.Record{Content: object.Content{Flags: object.ContentHasVersionID}, Headers: object.Headers{ModifiedAt: date}})
+		}
+		replica.write(write)
+		for index, version := range require.Value(replica.ReadImportState(key, true)).Versions {
+			record, _ := replica.read(key.MakeVersionKey(version.Info.GetID()))
+			expected := object.Date{Time: write.Imported[index].Headers.ModifiedAt, Epoch: 1, IsShared: index > 0 && clusterVersion >= release.VersionRecoveryRules}
+			if date := record.GetDate(); date != expected {
+				t.Errorf("version %d has date %+v under cluster version %d, expected %+v", index, date, clusterVersion, expected)
+			}
+		}
+	}
+}

@@ -307,3 +307,16 @@ func TestImportMapsGranteesAndPausesAtTheQuota(t *testing.T) {
 		t.Errorf("the record is %s, expected a grant to %s", record, localID)
 	}
 }
+
+func TestImportCannotCloseOnceItsSourceHasObjectLock(t *testing.T) {
+	t.Parallel()
+	f := startVersionedFixture(t, "contract", "signed")
+	f.isListingBlocked.Store(true)
+	f.RequireNoError(f.startImport())
+	f.RequireNoError(f.source.SetObjectLockConfig(t.Context(), f.bucket, nil, nil, nil))
+	f.isListingBlocked.Store(false)
+	_, err := f.TryCommand("import", "status", f.bucket, "--wait")
+	f.requireError(err, "has object lock")
+	_, err = f.TryCommand("import", "close", f.bucket)
+	f.requireError(err, "--force")
+}

@@ -70,6 +70,9 @@ func (f *FS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
 		return stored, err
 	}
 	opened, _, err := f.wrapExistingFile(stored, path)
+	if errors.Is(err, errHeaderUnreadable) {
+		return &unreadHeaderFile{file: opened}, nil
+	}
 	if err != nil {
 		return nil, errors.Join(err, stored.Close())
 	}
@@ -123,6 +126,9 @@ func (f *FS) wrapWritableFile(stored vfs.File, path string) (*file, error) {
 // Stat implements vfs.FS. The size is that of the content.
 func (f *FS) Stat(path string) (vfs.FileInfo, error) {
 	info, found, err := f.inspectFile(path)
+	if errors.Is(err, errHeaderUnreadable) { // As in unreadHeaderFile.Stat.
+		return f.FS.Stat(path)
+	}
 	if found != nil {
 		return contentInfo{FileInfo: info, contentOffset: ContentOffset}, nil
 	}

@@ -60,9 +60,10 @@ func parseHeader(encoded *[encodedHeaderSize]byte) *header {
 }
 
 // readHeader returns nil for a plaintext file, and for one that has lost both copies of its header.
-// The content of the latter then fails the checksums of its reader.
+// The content of the latter then fails the checksums of its reader. It fails with errHeaderUnreadable if neither copy could be read.
 func readHeader(file io.ReaderAt, path string, keys Keyring) (*header, error) {
 	var encoded [encodedHeaderSize]byte
+	missingError := errHeaderUnreadable
 	for offset := int64(0); offset < ContentOffset; offset += pageSize {
 		switch length, err := file.ReadAt(encoded[:], offset); {
 		case length == len(encoded):
@@ -73,6 +74,7 @@ func readHeader(file io.ReaderAt, path string, keys Keyring) (*header, error) {
 		default:
 			return nil, err
 		}
+		missingError = nil
 		switch found := parseHeader(&encoded); {
 		case found == nil:
 		case keys.findKey(found.keyID) != nil:
@@ -81,5 +83,5 @@ func readHeader(file io.ReaderAt, path string, keys Keyring) (*header, error) {
 			return nil, fmt.Errorf("%s: %w (key %x)", path, ErrUnknownKey, found.keyID)
 		}
 	}
-	return nil, nil
+	return nil, missingError
 }

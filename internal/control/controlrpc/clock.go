@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -51,11 +52,27 @@ func (c *Client) ReadMajorityTime(ctx context.Context) (MajorityTime, error) {
 	if corrected := c.correctTime(now.Earliest); corrected.Before(now.Earliest) {
 		now.Earliest = corrected
 	}
+	if reference := c.clockReference.Load(); reference != nil && hasMajoritySite(c.GetConfiguration().GetVoterSet()) {
+		if earliest := reference.extrapolateDate().Add(-reference.uncertainty); earliest.Before(now.Earliest) {
+			now.Earliest = earliest
+		}
+	}
 	if corrected := c.correctTime(now.Latest); corrected.After(now.Latest) {
 		now.Latest = corrected
 	}
 	c.clockSample.Store(&clockSample{now, time.Now()})
 	return now, nil
+}
+
+// hasMajoritySite reports whether one site has a quorum of the votes.
+func hasMajoritySite(voters multiraft.VoterSet) bool {
+	voteCounts := map[topology.Site]int{}
+	for _, voter := range voters.Nodes {
+		if voteCounts[voter.GetSite()] += voters.GetWeight(voter); voteCounts[voter.GetSite()] >= voters.GetQuorumSize() {
+			return true
+		}
+	}
+	return false
 }
 
 // readVoterClocks returns one reading for each vote of a voter that answers, in ascending order.

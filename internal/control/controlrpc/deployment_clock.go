@@ -29,6 +29,8 @@ const (
 type clockReference struct {
 	date       time.Time
 	receivedAt time.Time
+	// uncertainty is how far the other of two sites was behind date. Either may have the right time.
+	uncertainty time.Duration
 	// isConfirmed means that two sites have agreed, or three have answered. Only another confirmed reading replaces it.
 	isConfirmed bool
 }
@@ -78,11 +80,15 @@ func (c *Client) sampleSiteClocks(ctx context.Context) {
 	if len(readings) == 0 {
 		return
 	}
-	date, isConfirmed := selectDeploymentTime(computeSiteTimes(readings))
+	siteTimes := computeSiteTimes(readings)
+	date, isConfirmed := selectDeploymentTime(siteTimes)
 	if !isConfirmed && previous != nil && previous.isConfirmed {
 		return
 	}
 	sample := &clockReference{date: date, receivedAt: time.Now(), isConfirmed: isConfirmed}
+	if len(siteTimes) == 2 {
+		sample.uncertainty = siteTimes[0].Sub(siteTimes[1]).Abs()
+	}
 	if !isConfirmed && configuration.ClusterVersion >= release.VersionSettledKeys { // A node that has kept running may have a confirmed reading.
 		if references := c.readClocks(ctx, slices.Collect(maps.Keys(readings)), methodReadClockReference); len(references) > 0 {
 			sample = &clockReference{date: findMedian(slices.Collect(maps.Values(references))), receivedAt: time.Now(), isConfirmed: true}

@@ -107,6 +107,18 @@ func (tx *transaction) extendWrittenOffCeiling(key object.Key, added *accessCeil
 	return nil
 }
 
+// scheduleCeilingCollection queues the object of key at version, if it has a written-off ceiling.
+// It follows a change that can end that ceiling and leaves no tombstone to collect.
+func (tx *transaction) scheduleCeilingCollection(key object.Key, version object.Version) error {
+	if tx.state.KnownChanges.WrittenOffCeilings == 0 || !key.IsObjectOrVersion() {
+		return nil
+	}
+	if _, isStored, err := tx.batch.Get(kindWrittenOffCeiling.makeRowKey(key.GetObjectKey())); !isStored || err != nil {
+		return err
+	}
+	return tx.scheduleCollection(key.GetObjectKey(), version)
+}
+
 // collectWrittenOffCeiling precedes the collection of a tombstone of the object key, which may be the only evidence that a change has merged.
 // The ceiling outlasts a higher version, whose removal would uncover the limited ones.
 func (tx *transaction) collectWrittenOffCeiling(key object.Key) error {

@@ -60,7 +60,13 @@ func (v view) loadMissingChanges(key object.Key) (missing *missingChanges, err e
 	if missing.isStored, err = getValue(v.rows, kindMissingChanges.makeRowKey(key), missing); err != nil {
 		return nil, err
 	}
-	if !missing.Through.After(v.state.Stable) {
+	var purged object.Version // A purge deletes every earlier change, even one that the shard lacks.
+	if missing.isStored {
+		if purged, err = v.findPrefixVersion(key); err != nil {
+			return nil, err
+		}
+	}
+	if !missing.Through.After(object.MaxVersion(v.state.Stable, purged)) {
 		missing.Floor = object.VersionInfo{}
 	}
 	return missing, missing.removeMerged(v)

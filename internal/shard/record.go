@@ -115,6 +115,11 @@ func (tx *transaction) replaceRecord(row *recordRow, record *object.Record, body
 			return err
 		}
 		row.body = body
+		if row.key.IsObject() && !record.Content.Deleted {
+			if err := tx.scheduleCeilingCollection(row.key, record.Content.Version); err != nil {
+				return err
+			}
+		}
 	}
 	if (record.IsVisible() && !row.Record.IsVisible()) || isCompletion(record) {
 		tx.emptyRanges.recordCreation(row.key)

@@ -97,6 +97,9 @@ func (tx *transaction) sweepRow(rowKey []byte, now int64, clusterVersion release
 	if err := tx.recordCollectedDate(row, now, clusterVersion); err != nil {
 		return err
 	}
+	if err := tx.scheduleCeilingCollection(row.key, row.Record.GetLatestVersion()); err != nil {
+		return err
+	}
 	return tx.removeRecord(row)
 }
 

@@ -16,3 +16,5 @@ The same mistakes also affected a new key, a body that a later version overtook,
 The fixes apply from cluster version 5. [The design](known-changes.md) has the options, the costs and the limits.
 
 All three cases pass on separate processes. In b the removal is now refused with `503 SlowDown`, which the tests assert.
+
+**Independent test.** On separate processes, 120 keys that were restricted over a slow link were never served again after a refusal, and ceilings held through a write-off, a second rebuild and removals; it found [access11-02](bug-access11-02.md), and that a write-off also keeps refusing a public version if any lost version above it was private, until its ACL is edited.

@@ -13,3 +13,5 @@ A large and then a small version were unshipped at a failover. The small one dra
 **Fix.** From cluster version 5 it [records them](known-changes.md), and refuses a removal that would uncover a version at or beneath one. With the old primary reachable, the removal pulls a body of up to 1 MiB and succeeds.
 
 The case passes on separate processes. Its removal is now refused with `503 SlowDown`, which the tests assert.
+
+**Independent test.** On separate processes, no removal uncovered an outdated version of 300 keys with random unshipped histories, where 5a4f9e05 did so 118 times for 150 keys; it found [access11-01](bug-access11-01.md).

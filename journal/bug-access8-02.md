@@ -12,3 +12,5 @@ After another failover, cluster b uploaded version 4.1 without the tag. During t
 **Cause.** Reads were authorized against the pending version with its key edits. When 4.1 replaced it, the ceiling kept that version's access without them. An ordinary edit also changes the shown version, but a strict one does not.
 
 **Fix.** From cluster version 5 the ceiling also keeps the tags of the latest such edit among the last 32 key edits that found the shown version. Deriving all of them would read the key's whole history in each merge.
+
+**Independent test.** A similar history passed on separate processes, but also on 5a4f9e05, so only the key search confirms this fix.

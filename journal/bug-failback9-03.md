@@ -12,3 +12,5 @@ The access ceiling refused an anonymous read without a version ID throughout.
 **Cause.** `mayHaveReplacedPresent` let a key edit merge at once if the present `null` version was its target, whether the edit revoked or granted.
 
 **Fix.** From cluster version 5 that exception holds only for a revocation.
+
+**Independent test.** On separate processes the old primary's `null` version kept its private ACL, where 5a4f9e05 showed the grant.

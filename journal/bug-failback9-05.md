@@ -13,3 +13,5 @@ A key had over four unshipped versions, and its highest drained first. The old p
 **What failed.** The bug was first classed as lag, and the guarantees were narrowed to allow it. But the cluster had shown a state from after those markers, so its reads regressed. That sentence is removed.
 
 **Fix.** From cluster version 5 the receiver [records the floor of the unit](known-changes.md), and refuses a removal that would make a version beneath it current. A complete unit, as from a pull, or the end of the drain lifts that.
+
+**Independent test.** The random histories of [K-12](bug-K-12.md) had up to 16 unshipped changes, including delete markers, and passed; 9 of their 154 refusals were for a key whose versions had all arrived.

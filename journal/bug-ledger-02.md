@@ -12,3 +12,5 @@ The old primary answered 200 with `x-epochstore-role: primary` 5.6 s after the n
 
 **Fix.** `WaitWithinLease` ends the wait 250 ms before the lease, and at once when a failover is pending, and then checks the lease again. No later epoch can be active during the wait,
 so `COMPLETED` can no longer describe a superseded write. Bucket changes have a wait of another kind: see [record6-01-late](bug-record6-01-late.md).
+
+**Independent test.** Of 9,970 writes that waited for both clusters through four switchovers and four failovers, none was acknowledged late or got 500.

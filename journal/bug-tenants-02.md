@@ -12,3 +12,5 @@ The holder of a listing link appended `&changes` and read the feed. A CreateBuck
 
 **Fix.** The list is gone. Under Version 2 an operation is served only if its subresource is signed, so a future one is refused by default. ListObjectsV2 shows what ListObjects does, and
 GetObjectAttributes is selected by its signed header. The test adds the query of every operation to a link of each version.
+
+**Independent test.** The original case passes on separate processes, and no escaped or combined subresource selected another operation.

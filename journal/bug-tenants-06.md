@@ -11,3 +11,5 @@ A link with `x-epochstore-durability=both-clusters` was sent with the header `on
 **Cause.** The header took precedence, and only `x-amz-*` headers had to be signed.
 
 **Fix.** A header that differs from the parameter gets 403. Only a value that Signature Version 4 covers can lower the durability.
+
+**Independent test.** No unsigned header or parameter, empty or repeated, lowered the durability of a link of either version, nor did a header on a form.

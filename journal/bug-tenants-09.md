@@ -14,3 +14,5 @@ For 5.6 s a strict bucket served a deleted public object with `x-epochstore-undr
 summaries and the shards' evidence. So strict buckets, the outage rules, imports, the feed, restores and the response header all follow from that one record. The original case passes on real processes.
 
 **What failed.** A simulated test with 3,000 keys and a round trip of 800 ms passed without the fix, because the reconciliation ended before the drain was recorded. It was dropped.
+
+**Independent test.** The original case passes, as does one that forces the primary itself from a backup; later drains still end, also after the other cluster is written off.

@@ -94,6 +94,10 @@ func (c *checker) mayRefuseRemoval(w *committedWrite, canPull bool) bool {
 	if canPull { // A pull brings every change but a chunked body.
 		return isIncomplete && slices.ContainsFunc(c.writes, func(other *committedWrite) bool { return other.baseSize == chunkedBodySize })
 	}
+	// The removal of a noncurrent version uncovers nothing. That of a null version may also remove its missing replacement.
+	if index := slices.IndexFunc(c.shown[w.site], func(shown version) bool { return shown.id == w.found.id }); index > 0 && w.found.id != object.NullVersionID {
+		return false
+	}
 	// The peer may have removed a version that it has offered. Units that each omit some versions do not show that all have arrived.
 	return isIncomplete || len(peerWrites) > 1
 }

@@ -54,6 +54,6 @@ After each run, `verify` found that the clusters agree.
 
 - The deferred versions of one key ship one unit each, about 250 a second in the second run.
 - Each edit that waits for the body of another version keeps its backlog entry, though not its row.
-- Revocations are never refused, and neither are the owner's plain ACL edits. They stay as key edits if each finds a lower version than the one before, because the drain removes the current one between them, or if they are conditional and each finds another version.
+- Revocations are never refused, and neither are the owner's plain ACL edits. They stay as key edits if each finds a lower version than the one before, because the drain removes the current one between them, or if they are conditional and each finds another version or [follows a grant](bug-hotkeys11-01.md).
 - The siblings of a self-copy are read together, and so are the key edits that were written before cluster version 5.
 - An exchange repeats the key's deferred additions with each page of lower versions. That can be many if they are delete markers or empty versions from a third epoch.

@@ -239,7 +239,8 @@ func (w *Write) endACLRun(tx *transaction) error {
 func (w *Write) checkKeyEditCount(tx *transaction, row *recordRow) (WriteStatus, error) {
 	var endsRun bool
 	switch {
-	case !tx.state.hasLifetimeIndexes() || !tx.state.mayHaveSentinels() || !row.Record.IsVisible() || !w.mayBeStale(tx, &object.Record{}):
+	case !tx.state.hasLifetimeIndexes() || !tx.state.mayHaveSentinels() || !w.mayBeStale(tx, &object.Record{}):
+	case !row.Record.IsVisible() && (w.Operation != OperationEdit || !w.mayVersionArrive(tx, row)):
 	case w.Operation == OperationDelete:
 		endsRun = w.Versioning == VersioningExact
 	case w.Operation != OperationEdit:

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 )
 
@@ -224,6 +225,48 @@ func TestKeyWithTooManyEditsRefusesOnlyWritesThatEndARun(t *testing.T) {
 	if status := link.b.deleteVersionByID(current); status != StatusApplied {
 		t.Errorf("after the drain, the removal has status %d, expected StatusApplied", status)
 	}
+}
+
+func TestKeyWithTooManyEditsRefusesAGrantOnAnUndrainedVersion(t *testing.T) {
+	link := newTestLink(t)
+	link.a.uploadPublicVersion()
+	link.finishMaintenance()
+	undrained := link.a.uploadPublicVersion()
+	link.b.run(&AdvanceEpoch{Epoch: 2})
+	editByID := func(record *object.Record) WriteStatus {
+		return link.b.write(&Write{Operation: OperationEdit, Versioning: VersioningExact, Key: undrained, Record: record, Registers: object.ACLRegister, EditFlags: EditAllowsAbsentKey}).Status
+	}
+	for range MaxKeyEditCount {
+		if statuses := [...]WriteStatus{editByID(makePublicRecord()), link.b.editCurrentACL(false)}; statuses != [2]WriteStatus{} {
+			t.Fatalf("the edits have the statuses %v, expected StatusApplied", statuses)
+		}
+	}
+	actual := []WriteStatus{editByID(makePublicRecord()), editByID(new(object.Record)), link.b.deleteVersionByID(undrained), editByID(makePublicRecord())}
+	if expected := []WriteStatus{StatusTooManyKeyEdits, StatusApplied, StatusApplied, StatusNoSuchKey}; !slices.Equal(actual, expected) {
+		t.Errorf("the writes have the statuses %v, expected %v", actual, expected)
+	}
+}
+
+func TestConditionalRevocationsBetweenGrantsAreBounded(t *testing.T) {
+	const cycleCount = 2 * MaxKeyEditCount
+	link := newTestLink(t)
+	link.a.write(&Write{Operation: OperationPut, Versioning: VersioningEnabled, Record: makeInlineRecord("body")}, []byte("body"))
+	link.finishMaintenance()
+	link.b.run(&AdvanceEpoch{Epoch: 2})
+	for range cycleCount {
+		revocation := &Write{Operation: OperationEdit, Versioning: VersioningEnabled, Record: new(object.Record), Registers: object.ACLRegister, EditFlags: EditBound}
+		if statuses := [...]WriteStatus{link.b.editCurrentACL(true), link.b.write(revocation).Status}; statuses != [2]WriteStatus{} {
+			t.Fatalf("the edits have the statuses %v, expected StatusApplied", statuses)
+		}
+	}
+	for range cycleCount {
+		link.b.editCurrentTags("value")
+	}
+	var violation error
+	if entryCount := len(link.b.listBacklog()); entryCount > 2*MaxKeyEditCount {
+		violation = fmt.Errorf("%d edits of one key have %d backlog entries, expected at most %d", 3*cycleCount, entryCount, 2*MaxKeyEditCount)
+	}
+	knownbug.ExpectFailure(t, "hotkeys11-01", violation)
 }
 
 func TestPendingOffersOfAKeyAreBounded(t *testing.T) {

@@ -153,16 +153,19 @@ func (w *Write) editVersion(tx *transaction, row *recordRow, result *WriteResult
 	if w.Versioning != VersioningExact {
 		return w.editCurrentVersion(tx, row, result)
 	}
-	if w.Key.IsVersion() && !row.Record.IsVisible() {
-		version := w.Key.GetVersion()
-		if mayArrive := version.Epoch < w.Epoch && version.After(object.MaxVersion(content.Version, tx.state.Stable)); !mayArrive {
-			return StatusNoSuchKey, nil
-		}
-	}
-	if content.Flags.IsDeleteMarker() {
+	if (w.Key.IsVersion() && !row.Record.IsVisible() && !w.mayVersionArrive(tx, row)) || content.Flags.IsDeleteMarker() {
 		return StatusNoSuchKey, nil
 	}
 	return w.editRecord(tx, row, result)
+}
+
+// mayVersionArrive reports whether w names a version that row lacks, and that may yet drain in.
+func (w *Write) mayVersionArrive(tx *transaction, row *recordRow) bool {
+	if !w.Key.IsVersion() {
+		return false
+	}
+	version := w.Key.GetVersion()
+	return version.Epoch < w.Epoch && version.After(object.MaxVersion(row.Record.Content.Version, tx.state.Stable))
 }
 
 // evaluateHistory evaluates IfNoncurrent and IfOnlyVersion for the version in row. c may be nil.

@@ -15,3 +15,6 @@ A large and then a small version were unshipped at a failover. The small one dra
 The case passes on separate processes. Its removal is now refused with `503 SlowDown`, which the tests assert.
 
 **Independent test.** On separate processes, no removal uncovered an outdated version of 300 keys with random unshipped histories, where 5a4f9e05 did so 118 times for 150 keys; it found [access11-01](bug-access11-01.md).
+
+**The history checker.** It counted every refusal of an unsettled key as a blocked user, so 3 of 200 simulated seeds failed on this one. It now accepts it only for a DELETE with a version ID, with this
+message, while an epoch is undrained, and requires that it has no effect. Whether the refusal was necessary is judged by the key search alone.

@@ -19,3 +19,10 @@ func isBlockedByDrain(response *s3client.Response) bool {
 	message := response.FindElement("Message")
 	return bytes.Contains(message, []byte(unsettledMessage)) && !bytes.Contains(message, []byte(strictMessage))
 }
+
+// isRemovalAboveMissingChanges reports whether response refuses the permanent removal of a version, during a drain, because
+// that would uncover an outdated one. The checker then requires that the version remains. No other request may get this refusal.
+func isRemovalAboveMissingChanges(response *s3client.Response) bool {
+	return isBlockedByDrain(response) && string(response.Header.Peek("x-epochstore-undrained")) == "true" &&
+		bytes.Contains(response.FindElement("Message"), []byte("this removal would make a version current"))
+}

@@ -215,7 +215,7 @@ func (c *versionClient) putVersion(key int, acl history.Value, isExpiring bool) 
 
 func (c *versionClient) deleteVersion(key int, id string) *history.Operation {
 	c.beginVersionRequest(http.MethodDelete, key, "", id)
-	reply := c.sendPrepared(key)
+	reply := c.sendWithClient(c.client, key, func(*history.Operation) bool { return id != "" && isRemovalAboveMissingChanges(&c.response) })
 	if id == "" {
 		c.keys[key].RecordAddition(reply, history.ObjectVersion{ID: c.getVersionID()}, history.PrivateACL)
 	} else {

@@ -14,3 +14,5 @@
 events, once the file shows that the program has caught up. A regular file is synced before the cursor is stored.
 
 **Rejected by reasoning.** Running the program once for each page needs no cooperation, but is a new interface. Refusing a pipe would stop existing exports, where repeating events is safe.
+
+**Independent test.** Two other moments of a restart gave a wrong export ([feed11-03](bug-feed11-03.md), fixed).

@@ -13,3 +13,5 @@ The fallback compared the feed's first catalog revision with the rule's, and tha
 
 **Fix.** A subscription without a position, for a rule of an earlier epoch, sends Reconcile if either cluster's shard has had a new incarnation.
 The first attempt raised the feed's first revision instead. It passed the original case, but needed a new command field, and by the code missed a backup that has the feed and not the rule.
+
+**Independent test.** The fix sent Reconcile without any restore ([feed11-06](bug-feed11-06.md), fixed).

@@ -21,3 +21,5 @@ An unversioned bucket had the same fault: its event joined the replaced content 
 | Withhold revocations too | A consumer would keep publishing the object for the whole outage |
 
 An outage that has begun under cluster version 4 keeps the entries that it has logged.
+
+**Independent test.** A history of 55,745 requests over 15 epochs had no wrong event, but the fix caused [feed11-01](bug-feed11-01.md) and [feed11-02](bug-feed11-02.md), which are fixed.

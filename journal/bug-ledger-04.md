@@ -11,4 +11,6 @@ An unshipped public upload drained in after the owner had made the key private. 
 **Cause.** Every store of a row appended an entry. A merge stores a version before it derives the key edits, and an edit stores the row without them first.
 
 **Fix.** A command collects its entries by record, and appends each record's last state when it ends. A `put` stays a `put`, and an `edit` names the registers that differ from the state before the command.
-This covers every command, so no caller has to order its stores. A notification target no longer gets `ObjectAcl:Put` or `ObjectTagging` for those steps.
+This covers every command, so no caller has to order its stores.
+
+**Independent test.** The original case passes, but targets lost the notifications of the joined edits ([feed11-01](bug-feed11-01.md), fixed).

@@ -16,3 +16,5 @@ have advanced, 128 to a command and one command at a time. A position is logged 
 **Rejected by reasoning.** A limit on the total of rules would let one user take them all.
 
 **Remaining cost.** A pair still has a record of a few hundred bytes on each shard's leader, a change of the catalog walks all pairs, and `updateFeeds` lists every feed once a second. 100,000 rules were not measured.
+
+**Independent test.** The original case passes, and none of 6,831 uploads lacked its notification through kills, pauses, failovers and rewritten rules, but the fix caused [feed11-05](bug-feed11-05.md), which is fixed.

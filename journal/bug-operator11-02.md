@@ -16,3 +16,5 @@ The reconciliation uses the purge history for retained copies, but not for feeds
 
 Dropping the restored feed was rejected: a forced cluster serves while it reconciles, and its consumers and targets would lose valid events.
 Under cluster version 4 the old entries are blanked, but the new deletes keep their names.
+
+**Independent test.** A review found no defect, and the changed test is stricter; the case was not repeated on real processes.

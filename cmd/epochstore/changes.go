@@ -53,7 +53,10 @@ once it has applied an event with the member "cursor", it writes that value to t
 			query.Wait = followWait
 		}
 		if stored, err := os.ReadFile(*cursorPath); err == nil {
-			query.Cursor, query.Start, query.Partition = strings.TrimSpace(string(stored)), "", ""
+			if query.Cursor = strings.TrimSpace(string(stored)); query.Cursor == "" && (query.Start != "" || query.Partition != "") {
+				return fmt.Errorf("--cursor-file %s is empty, as after an interrupted write; remove it to start again", *cursorPath)
+			}
+			query.Start, query.Partition = "", ""
 		} else if *cursorPath != "" && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
@@ -81,6 +84,11 @@ func printChanges(ctx context.Context, client *admin.Client, query admin.Changes
 		response, err := client.ReadChanges(ctx, query)
 		if err != nil {
 			return cursor, fmt.Errorf("read the changes of bucket %q: %w", query.Bucket, err)
+		}
+		if query.Start == "inventory" {
+			if err := checkpoint.saveInventoryStart(response.Cursor); err != nil {
+				return cursor, err
+			}
 		}
 		for index := range response.Events {
 			line := printedEvent{Event: &response.Events[index]}

@@ -46,6 +46,20 @@ func (c *checkpoint) delegateCursor(cursor string) string {
 	return c.delegated
 }
 
+// saveInventoryStart stores the cursor from which the first page of an inventory repeats. nextCursor follows that page.
+// A new inventory would not report the deletion of a key that the consumer has applied from it.
+func (c *checkpoint) saveInventoryStart(nextCursor string) error {
+	if c.path == "" || nextCursor == "" {
+		return nil
+	}
+	cursor, err := feed.ParseCursor(nextCursor)
+	if err != nil {
+		return err
+	}
+	cursor.Inventory = feed.InventoryCursor{RemainingCount: len(cursor.Shards)}
+	return saveCursor(c.path, cursor.String())
+}
+
 // advanceTo stores cursor if every event before it has taken effect.
 func (c *checkpoint) advanceTo(cursor string) error {
 	if c.delegated != "" {

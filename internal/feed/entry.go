@@ -127,6 +127,16 @@ func (e *Entry) FindChangedRegisters(previous *Entry) (changed object.Registers)
 	return changed
 }
 
+// FindEditedRegisters returns the registers whose versions follow that of the content.
+func (e *Entry) FindEditedRegisters() (edited object.Registers) {
+	for index, version := range e.GetVersions() {
+		if version.After(e.Content.Version) {
+			edited |= 1 << index
+		}
+	}
+	return edited
+}
+
 // IsBlank reports whether e has no key, because a purge has erased it.
 func (e *Entry) IsBlank() bool { return e.Kind == KindErased || e.Kind == KindLost }
 

@@ -79,20 +79,18 @@ func (tx *transaction) appendOrWithhold(change *commandEntry) error {
 	return nil
 }
 
-// isRevocation reports whether c removes a grant and adds none.
+// isRevocation reports whether c removes a grant. It may add others.
 func (c *commandEntry) isRevocation() bool {
-	grants := c.entry.Grants
-	return c.before != nil && slices.Equal(object.IntersectGrants(grants, c.before.Grants), grants) &&
-		!slices.Equal(object.IntersectGrants(c.before.Grants, grants), c.before.Grants)
+	return c.before != nil && !slices.Equal(object.IntersectGrants(c.before.Grants, c.entry.Grants), c.before.Grants)
 }
 
-// describeRevocation returns the state before c with the ACL after it.
+// describeRevocation returns the state before c with only those grants that it also has after c.
 func (c *commandEntry) describeRevocation() *feed.Entry {
 	const aclIndex = object.RegisterCount - 1
 	revocation, versions := *c.before, c.before.GetVersions()
 	versions[aclIndex] = c.entry.GetVersions()[aclIndex]
 	revocation.Kind, revocation.Origin, revocation.Changed = feed.KindEdit, c.entry.Origin, object.ACLRegister
-	revocation.Grants, revocation.Versions = c.entry.Grants, &versions
+	revocation.Grants, revocation.Versions = object.IntersectGrants(c.entry.Grants, c.before.Grants), &versions
 	return &revocation
 }
 

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -87,4 +88,27 @@ func TestFollowerOfChangesMovesToTheNewPrimary(t *testing.T) {
 	cluster.CutLink()
 	putObject(topology.ClusterB, "after")
 	waitForKey("after")
+}
+
+func TestPipedInventoryResumesWithinItsFirstPage(t *testing.T) {
+	t.Parallel()
+	cluster, putObject := startFeedBucket(t)
+	cursorPath := filepath.Join(t.TempDir(), "cursor")
+	arguments := []string{"changes", "photos", "--start", "inventory", "--cursor-file", cursorPath}
+	for index := range 64 { // The first shard has a key, so the first page has an event.
+		putObject(topology.ClusterA, strconv.Itoa(index))
+	}
+	var applied printedEvent // The consumer fails after this event.
+	require.NoError(t, json.NewDecoder(strings.NewReader(cluster.RunCommand(arguments...))).Decode(&applied))
+	require.NoError(t, cluster.NewClient(cluster.GetEndpoint()).RemoveObject(t.Context(), "photos", applied.Key, minio.RemoveObjectOptions{}))
+	if output := cluster.RunCommand(arguments...); !strings.Contains(output, `"kind":"delete","key":"`+applied.Key+`"`) {
+		t.Errorf("the restarted command printed no delete event of key %q", applied.Key)
+	}
+
+	require.NoError(t, os.Truncate(cursorPath, 0))
+	command := exec.CommandContext(cluster.NewContext(), testcluster.GetBinary(t), arguments...)
+	command.Env = cluster.GetEnvironment()
+	if output, err := command.CombinedOutput(); err == nil || !strings.Contains(string(output), "is empty") {
+		t.Errorf("an empty cursor file gives the error %v, expected a refusal", err)
+	}
 }

@@ -130,6 +130,24 @@ func TestFeedOfAStrictBucketReportsARevocationDuringTheOutage(t *testing.T) {
 	})
 }
 
+func TestFeedOfAStrictBucketReportsAReplacedGrantDuringTheOutage(t *testing.T) {
+	runFeedTest(t, func(f versionFixture) {
+		f.setConsistency(control.ConsistencyStrict)
+		f.putWithACL(topology.ClusterA, s3client.Request{Key: "photo"}, "public-read")
+		consumer := &feedConsumer{bucketFixture: f.bucketFixture}
+		f.runFailback(func(topology.Site) { f.putResource("other", "", "unshipped") }, func(b topology.Site) {
+			f.putWithACL(b, s3client.Request{Key: "photo", Query: "acl="}, "authenticated-read")
+			consumer.readToEnd(b)
+			if last := consumer.events[len(consumer.events)-1]; last.Kind != feed.EventEdit || len(last.Grants) > 0 {
+				f.t.Errorf("the last event of the outage is %+v, expected an edit with neither the old nor the new grant", last)
+			}
+		})
+		require.NoError(f.t, f.waitUntilDrained())
+		consumer.readToEnd(topology.ClusterB)
+		consumer.requireStoreState(topology.ClusterB)
+	})
+}
+
 func TestFeedReportsADrainedUploadWithoutItsRevokedGrant(t *testing.T) {
 	runFeedTest(t, func(f versionFixture) {
 		f.enableVersioning()

@@ -79,7 +79,8 @@ func (m message) encode() []byte {
 	return encoded
 }
 
-// listEventNames returns the events of one entry. An edit has one for each register that it changed.
+// listEventNames returns the events of one entry. An edit has one for each register that it changed,
+// and an upload also has those of the later edits that its entry includes.
 func listEventNames(entry *feed.Entry) (names []notification.EventName) {
 	selectName := func(condition bool, name, other notification.EventName) {
 		if !condition {
@@ -87,25 +88,26 @@ func listEventNames(entry *feed.Entry) (names []notification.EventName) {
 		}
 		names = append(names, name)
 	}
+	changed := entry.Changed
 	switch isExpiry := entry.Origin == feed.OriginLifecycle; entry.Kind { //nolint:exhaustive // S3 has no event for the others.
 	case feed.KindPut:
 		selectName(entry.PartCount > 0, notification.UploadCompleted, notification.ObjectPut)
+		changed = entry.FindEditedRegisters() &^ object.HeadersRegister
 	case feed.KindDelete:
 		selectName(isExpiry, notification.ObjectExpired, notification.ObjectDeleted)
 	case feed.KindDeleteMarker:
 		selectName(isExpiry, notification.MarkerOfExpiry, notification.MarkerCreated)
 	case feed.KindPurge:
 		names = append(names, notification.PrefixPurged)
-	case feed.KindEdit:
-		if entry.Changed.Has(object.HeadersRegister) {
-			names = append(names, notification.ObjectCopied)
-		}
-		if entry.Changed.Has(object.TagsRegister) {
-			selectName(len(entry.Tags) > 0, notification.TagsPut, notification.TagsDeleted)
-		}
-		if entry.Changed.Has(object.ACLRegister) {
-			names = append(names, notification.ACLPut)
-		}
+	}
+	if changed.Has(object.HeadersRegister) {
+		names = append(names, notification.ObjectCopied)
+	}
+	if changed.Has(object.TagsRegister) {
+		selectName(len(entry.Tags) > 0, notification.TagsPut, notification.TagsDeleted)
+	}
+	if changed.Has(object.ACLRegister) {
+		names = append(names, notification.ACLPut)
 	}
 	return names
 }

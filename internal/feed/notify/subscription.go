@@ -11,6 +11,7 @@ import (
 	"github.com/epochstore/epochstore/internal/base/wait"
 	"github.com/epochstore/epochstore/internal/feed"
 	"github.com/epochstore/epochstore/internal/feed/feedrpc"
+	"github.com/epochstore/epochstore/internal/topology"
 )
 
 const (
@@ -56,6 +57,8 @@ type subscription struct {
 	isRemoved bool
 
 	needsRecord atomic.Bool // After the next read, even if that finds no entry.
+	// isInherited says that delivery is from an earlier leader, which may have ended before the peer logged it. Only deliverEvents changes it.
+	isInherited bool
 
 	progressMutex sync.Mutex
 	// delivery has no Cluster until the first read. Only deliverEvents changes it.
@@ -69,7 +72,7 @@ func newSubscription(w *worker, key subscriptionKey, bucketName string) *subscri
 	s := &subscription{worker: w, key: key, needsRead: true, status: Status{Bucket: bucketName, Target: key.target}}
 	log := w.Shard.OpenFeed(key.bucket)
 	if stored := log.FindDelivery(key.target); log.ID == key.feedID && stored.Revision == key.start.Revision {
-		s.delivery = stored
+		s.delivery, s.isInherited = stored, log.Tail > log.Start
 	}
 	s.nextIndex = log.Tail
 	return s
@@ -165,7 +168,8 @@ func (s *subscription) deliverBatch(ctx context.Context) (isCaughtUp bool, err e
 	}
 	s.deliveredCount.Add(uint64(len(records)))
 	next.Position = batch.Next
-	hasAdvanced := s.delivery.Cluster == 0 || batch.Next.Index != batch.Start || len(messages) > 0
+	hasAdvanced := s.delivery.Cluster == 0 || batch.Next.Index != batch.Start || len(messages) > 0 || s.isInherited
+	s.isInherited = false
 	s.updateProgress(func() {
 		if s.delivery, s.nextIndex, s.status.FailureCount, s.status.LastError = next, next.Position.Index, 0, ""; batch.LagCount == 0 {
 			s.oldestTime = time.Time{}
@@ -183,12 +187,12 @@ func (s *subscription) deliverBatch(ctx context.Context) (isCaughtUp bool, err e
 }
 
 // mayHaveMissedStart reports whether the entries from the rules' revision on may lack a change that became readable after it.
-// incarnations is feed.Delivery.Incarnations. Above zero, the shard may have lost its Delivery together with delivered changes.
+// incarnations is feed.Delivery.Incarnations. Each cluster starts at 1; above their sum, the shard may have lost its Delivery together with delivered changes.
 func (s *subscription) mayHaveMissedStart(incarnations uint64) bool {
 	start := s.key.start
 	if start.Epoch == s.key.epoch { // This primary started its feed before it acknowledged the rules.
 		return false
 	}
 	// A change that was undrained then precedes that revision in the feed of its own cluster.
-	return incarnations > 0 || start.HasUndrainedEpoch || s.Shard.OpenFeed(s.key.bucket).FloorRevision >= start.Revision
+	return incarnations > uint64(len(topology.Clusters)) || start.HasUndrainedEpoch || s.Shard.OpenFeed(s.key.bucket).FloorRevision >= start.Revision
 }

@@ -13,4 +13,4 @@ A consumer read public objects while `IgnorePublicAcls` was set. After its remov
 **Fix.** A cursor carries a checksum of those settings, and a read under other settings says `reconcile`. That includes `BucketOwnerEnforced`, and the policy and ACL of a bucket without ownership controls, which decide the effective owner.
 A cursor of an earlier release has no checksum, and adopts the present one. Notifications carry no grants, and are unchanged.
 
-**Independent test.** A review found no defect, but an access ceiling still changes access without an event ([feed11-04](bug-feed11-04.md), open).
+**Independent test.** The original case passes, but an access ceiling still changes access without an event ([feed11-04](bug-feed11-04.md), open).

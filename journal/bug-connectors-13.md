@@ -9,3 +9,5 @@
 **Cause.** The example checked its existing thumbnails before it had a cursor, so a delete between the two was in neither the inventory nor the feed.
 
 **Fix.** It checks them at `inventory-end`.
+
+**Independent test.** The original case passes.

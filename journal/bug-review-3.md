@@ -11,3 +11,5 @@ With rules on 30 buckets and a NATS address that never answered, a node exited w
 **Cause.** Each subscription made its own connection attempt of 2 s under one mutex.
 
 **Fix.** Those that waited for a failed attempt share its error. The original case was not repeated on real processes.
+
+**Independent test.** With 30 buckets and a silent NATS address, a real node stopped 2.8 s after SIGTERM.

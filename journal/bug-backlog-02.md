@@ -12,3 +12,5 @@ Each offer searched for the edit's target through every tombstone. Each removal 
 
 Now an index finds the target without the tombstones, and a removal that changes no target merges at once. See [the design](key-history-bounds.md).
 The original script drains in 15 s with 13 CPU seconds, and its slowest upload takes 0.2 s.
+
+**Independent test.** A key with 12,000 unshipped versions and 1,300 removals drained correctly while nodes were killed, also across an upgrade, and no sampled version was public once the drain was reported.

@@ -12,3 +12,5 @@
 
 **Fix.** An early pass completes that exchange itself, for every correction that needs no body, also one that did not fit its batch. `status` does not set the flag while
 a removal from an earlier round is deferred. The original case passes on real processes.
+
+**Independent test.** When `shipped_corrections` first showed `true`, the new primary had every removal and revocation of ten keys with 40 to 1,500 versions, also with its own key edits and killed nodes.

@@ -23,3 +23,5 @@ Nothing stalled: the slowest upload of another key took 0.12 s.
 From cluster version 5, a delete that removes nothing stores no tombstone if one of its epoch exists, which fixes the first row. The second was not measured again.
 The third remains: the tombstone of a removed upload ends an earlier one that the peer still shows, so the latest must exist. Replacing the previous tombstone was not tried.
 These rows no longer add to the [cost of a command](key-history-bounds.md).
+
+**Independent test.** The changed test still rejects any growth with the number of deletes, and the remaining case keeps an expected failure; the table was not measured again.

@@ -12,3 +12,5 @@ Each edit without a version ID is a record of its own, because its target depend
 On real processes, 100,000 tag and ACL edits left a backlog of 5 entries. See [the design](key-history-bounds.md), which lists the edits that still add one.
 
 The test expected two entries while it was marked as failing. It now expects three: the version, the last edit, and the first one that removed a grant.
+
+**Independent test.** 10,000 plain ACL edits left 6 backlog entries, and a limit of three is right for the test, which now fails instead of skipping; two other patterns still added entries ([hotkeys11-01](bug-hotkeys11-01.md), [hotkeys11-02](bug-hotkeys11-02.md)).

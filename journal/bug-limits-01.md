@@ -12,3 +12,5 @@ The drained version showed the outage's edits as derived ones. So each later edi
 
 Now each cluster removes the key edits that a later one overwrites, so 100,000 edits leave about three. See [the design](key-history-bounds.md), which also lists what remains.
 The original script passes: none of its phases has failed uploads above its limit.
+
+**Independent test.** Keys with long histories matched a model on separate processes, through up to four failovers, killed nodes and an upgrade; the bound on key edits has one open gap, [hotkeys11-01](bug-hotkeys11-01.md).

@@ -13,3 +13,5 @@ After a switchover and a cut link, the follower printed none of the new primary'
 **Fix.** A node refuses the operator's read of a feed unless it holds a lease.
 
 The original script ends by reading the cursor file of a piped command, which since [connectors-05](bug-connectors-05.md) only the consumer advances. It passes without that step.
+
+**Independent test.** The follower moves to the new primary; the original script still stops at its last step.

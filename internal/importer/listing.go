@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"net/url"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -234,6 +235,16 @@ func (k *sourceKey) appendVersions(other *sourceKey) {
 			k.Versions = append(k.Versions, version)
 		}
 	}
+}
+
+// findRequestedKey is findKey for a name that a user has chosen. MinIO and SeaweedFS normalize the path of a read, so that
+// HeadObject of "/a" or "b/../a" describes "a". A name that normalization can change therefore exists only if it is listed.
+func (s *source) findRequestedKey(ctx context.Context, name string) (sourceKey, error) {
+	key, err := s.findKey(ctx, name)
+	if key.IsUnlisted && (path.Clean("/"+name) != "/"+name || strings.Contains(name, `\`)) {
+		return sourceKey{Name: name}, nil
+	}
+	return key, err
 }
 
 // findKey returns the named key, which has no versions if the source lacks it.

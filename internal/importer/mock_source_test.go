@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -28,6 +29,8 @@ type mockSource struct {
 
 	hasRawMarker     bool // As Ceph RGW 16, it encodes the keys but not NextKeyMarker.
 	groupsEntries    bool // As SeaweedFS 4.09, it prints the versions of a page before its delete markers.
+	walksDirectories bool // As SeaweedFS, it fills a page with a directory's keys before those that extend its name, and then sorts the page.
+	normalizesPaths  bool // As SeaweedFS, it cleans the path of a read, and takes a backslash for a slash.
 	omitsIsTruncated bool
 	omitsETags       bool                       // As SeaweedFS 4.09 does for null versions.
 	hasLatestNull    bool                       // As SeaweedFS, it sets IsLatest in every null version.
@@ -57,6 +60,9 @@ func (m *mockSource) ServeHTTP(writer http.ResponseWriter, request *http.Request
 			writer.WriteHeader(status)
 			return
 		}
+	}
+	if m.normalizesPaths {
+		key = path.Clean("/" + strings.ReplaceAll(key, `\`, "/"))[1:]
 	}
 	index := slices.IndexFunc(m.entries, func(entry mockEntry) bool { return entry.key == key })
 	switch {
@@ -93,6 +99,11 @@ func (m *mockSource) listVersions(writer http.ResponseWriter, query url.Values) 
 			indexes = append(indexes, index)
 		}
 		isPastMarker = isPastMarker || (entry.key == keyMarker && entry.id == idMarker)
+	}
+	if m.walksDirectories {
+		getWalkOrder := func(index int) string { return strings.ReplaceAll(m.entries[index].key, "/", "\x00") }
+		slices.SortStableFunc(indexes, func(x, y int) int { return strings.Compare(getWalkOrder(x), getWalkOrder(y)) })
+		slices.Sort(indexes[:min(length, len(indexes))])
 	}
 	fmt.Fprint(writer, "<ListVersionsResult><EncodingType>url</EncodingType>")
 	if len(indexes) > length && !m.omitsIsTruncated {

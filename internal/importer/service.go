@@ -157,7 +157,7 @@ func (s *Service) importNamedKey(ctx context.Context, id object.BucketID, name s
 	j.class = scheduler.ClassUser
 	var key sourceKey
 	err = retryWithBackoff(ctx, func() (err error) {
-		key, err = j.source.findKey(ctx, name)
+		key, err = j.source.findRequestedKey(ctx, name)
 		return err
 	})
 	if err != nil || len(key.Versions) == 0 {

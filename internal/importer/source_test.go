@@ -11,6 +11,7 @@ import (
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 )
 
@@ -97,6 +98,39 @@ func TestOmissionsOfTheListingAreReadFromTheKey(t *testing.T) {
 		require.NoError(t, s.resolveHistory(t.Context(), &key))
 		if expected := []sourceVersion{{ID: entry.id, ETag: entry.id, ModifiedAt: entry.second * 1000}}; !slices.Equal(key.Versions, expected) {
 			t.Errorf("key %q has the versions %v, expected %v", entry.key, key.Versions, expected)
+		}
+	}
+}
+
+func TestRequestedNameIsNoAliasOfAnotherKey(t *testing.T) {
+	mock := &mockSource{entries: []mockEntry{{"a//listed", "v", 1, false}, {"cat", "v", 1, false}, {"cat/small", "v", 1, false}}, normalizesPaths: true}
+	mock.isUnlisted = func(entry mockEntry) bool { return entry.key == "cat/small" }
+	s := mock.startSource(t)
+	for name, exists := range map[string]bool{
+		"a//listed": true, "cat": true, "cat/small": true,
+		"/cat": false, "./cat": false, "public/../cat": false, "cat/": false, "cat//small": false, `cat\small`: false,
+	} {
+		if key, err := s.findRequestedKey(t.Context(), name); err != nil || (len(key.Versions) > 0) != exists {
+			t.Errorf("key %q has the versions %v and error %v, expected its existence to be %t", name, key.Versions, err, exists)
+		}
+	}
+}
+
+func TestComparisonFindsADeletedKeyBeforeALargeDirectory(t *testing.T) {
+	for _, isDeleted := range []bool{false, true} {
+		history := []mockEntry{{"albums.zip", "v2", 2, isDeleted}, {"albums.zip", "v1", 1, false}}
+		mock := &mockSource{entries: slices.Concat(history, makeEntries("albums/", pageLength+100)), walksDirectories: true}
+		s := mock.startSource(t)
+		var violation error
+		if entries, err := readEntries(t, s, s.openCheckedListing("")); err == nil && !slices.Equal(entries, mock.entries) {
+			violation = fmt.Errorf("the comparison has %d entries and no error, expected %d", len(entries), len(mock.entries))
+		} else if !isDeleted || !errors.Is(err, errSourceInconsistent) {
+			require.NoError(t, err)
+		}
+		if isDeleted {
+			knownbug.ExpectFailure(t, "import11-01", violation)
+		} else {
+			require.NoError(t, violation)
 		}
 	}
 }

@@ -21,3 +21,5 @@ The comparison no longer excuses every absent version by one removal. An import 
 **Open.** A partly shipped key is reported, not completed. A key whose imported versions were all written off beneath a user's upload is `skipped`, as if that upload had come first.
 
 The test no longer waits for the tombstone on the standby, which now never arrives alone. It waits for later uploads instead, and requires the current version where it used to accept a report.
+
+**Independent test.** Removals of named versions are safe, and random removals through failovers gave no false `different`, but other tombstones still shipped alone ([import11-03](bug-import11-03.md), fixed); the changed test is stricter than the old one, and fails without the deferral.

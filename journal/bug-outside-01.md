@@ -17,3 +17,5 @@ With the second listing both were imported.
 
 **Open.** A source that answers HeadBucket with 501 gets no second listing. A key that the listing of versions omits, and whose current version is a delete marker, is in neither.
 `import report` omits a key that ListObjectsV2 returns more than a page late; the comparison imports and counts it.
+
+**Independent test.** Random buckets of up to 2,025 keys from MinIO and another deployment imported whole and closed, also through failovers; SeaweedFS 4.18 still loses deleted keys ([import11-01](bug-import11-01.md)), and Ceph was not run.

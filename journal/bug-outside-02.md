@@ -14,3 +14,5 @@ The newest must have `IsLatest`, and HeadObject must agree with it before anythi
 SeaweedFS 4.09 also lists null versions without an ETag, which now comes from HeadObject.
 
 **Cost.** One HeadObject per key of a versioned bucket. On SeaweedFS 4.09 one key of 13 failed: it had a marker and a version in one second, beside a key that extends its name, so the short page showed that other key.
+
+**Independent test.** Random histories with null versions and delete markers from MinIO, another deployment and SeaweedFS 4.18 kept their order and revived no key; SeaweedFS 4.09 was not run.

@@ -10,3 +10,5 @@ MinIO serves `cat.jpg/small` beside `cat.jpg`, but lists it under no prefix. A r
 **Fix.** A key that the listing lacks is asked for with HeadObject, and its current version is imported. A read of a key that exists nowhere costs one more request to the source.
 
 **What cannot be fixed.** The copy finds no such key by itself: neither listing of MinIO showed it, so a bucket with it and one without it give the same answers to every request that does not name it. The manual says to read such keys before the import is closed.
+
+**Independent test.** The fix let a read create a key with the bytes of another ([import11-02](bug-import11-02.md), fixed).

@@ -132,10 +132,10 @@ func (w *Write) selectRemovalFlags(record *object.Record) object.ContentFlags {
 	return record.Content.Flags & object.ContentIsImported
 }
 
-// precludesImport reports whether record is the tombstone of an imported version, in a key that has no version here. Without the
-// current version it would make the key read as deleted, and keep it from being imported again after a write-off.
-func (p *unitPlan) precludesImport(record *object.Record) bool {
-	return record.Content.Deleted && record.Content.Flags.IsImported() && !p.present.Record.IsVisible()
+// isNewImportedKey reports whether the unit has an imported version or its tombstone, and the key has no version here. Without the current
+// version, any tombstone would make that key read as deleted, and keep it from being imported again after a write-off.
+func (p *unitPlan) isNewImportedKey() bool {
+	return !p.present.Record.IsVisible() && slices.ContainsFunc(p.merged, func(record object.Record) bool { return record.Content.Flags.IsImported() })
 }
 
 // importKey runs an OperationImport. It stores every version of Imported or none.

@@ -8,6 +8,7 @@ import (
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/testutil/require"
+	"github.com/epochstore/epochstore/internal/topology"
 )
 
 // newImportWrite returns the import of a version and a delete marker above it.
@@ -103,5 +104,36 @@ func TestImportedVersionsOfOneSecondShareTheirDate(t *testing.T) {
 				t.Errorf("version %d has date %+v under cluster version %d, expected %+v", index, date, clusterVersion, expected)
 			}
 		}
+	}
+}
+
+func TestNoTombstoneMergesAheadOfAnImportedKey(t *testing.T) {
+	for name, selectRemoved := range map[string]func(*testReplica, []ImportedVersion) object.Key{
+		"null version":  func(*testReplica, []ImportedVersion) object.Key { return testKey },
+		"named version": func(_ *testReplica, v []ImportedVersion) object.Key { return testKey.MakeVersionKey(v[1].Info.GetID()) },
+		"user's upload": func(r *testReplica, _ []ImportedVersion) object.Key { return r.putVersion(testKey, "upload") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			sender, receiver := newTestReplica(t, topology.ClusterA), newTestReplica(t, topology.ClusterB)
+			write := &Write{Operation: OperationImport, Key: testKey, Versioning: VersioningEnabled}
+			for _, flags := range []object.ContentFlags{0, object.ContentHasVersionID, object.ContentHasVersionID} {
+				record := makeInlineRecord("body")
+				record.Content.Flags, record.Headers.ModifiedAt = flags, 1000
+				write.Imported = append(write.Imported, *record)
+			}
+			sender.write(write, []byte("body"), []byte("body"), []byte("body"))
+			removed := selectRemoved(sender, require.Value(sender.ReadImportState(testKey, true)).Versions)
+			sender.removeVersion(removed, nil)
+
+			source, release, err := sender.OpenUnitSource()
+			require.NoError(t, err)
+			defer release()
+			merge := &Merge{Epoch: 1, HasUnits: true, TracksKnownChanges: true}
+			require.NoError(t, source.AppendUnit(merge, UnitQuery{Key: testKey, Offers: []Offer{{Key: removed}}, RowLimit: testUnitRowLimit}))
+			receiver.run(merge)
+			if state := require.Value(receiver.ReadImportState(testKey, true)); state.HasRecord {
+				t.Errorf("the peer has %+v after %d offers without bodies, expected no record", state, len(merge.Offers))
+			}
+		})
 	}
 }

@@ -173,7 +173,7 @@ func (m *Merge) planUnit(s *Shard, source cursorSource, plan *unitPlan, unit Uni
 		return nil, err
 	}
 	isCurrentMissing = isCurrentMissing || (missing >= 0 && !isAbove(&plan.current, &plan.merged[missing]))
-	neededFirst := missing
+	neededFirst, defersTombstones := missing, isCurrentMissing && m.TracksKnownChanges && plan.isNewImportedKey()
 	for index := range plan.offers {
 		merged, movesCurrent := &plan.merged[index], plan.movesCurrent(index)
 		switch {
@@ -183,7 +183,7 @@ func (m *Merge) planUnit(s *Shard, source cursorSource, plan *unitPlan, unit Uni
 		case index == missing:
 		case movesCurrent && isCurrentMissing:
 			plan.effects[index] = OfferEffect{Outcome: OutcomeWaiting}
-		case isCurrentMissing && (plan.editsPresent(merged) || plan.precludesImport(merged)):
+		case isCurrentMissing && (plan.editsPresent(merged) || (defersTombstones && merged.Content.Deleted)):
 			plan.effects[index] = OfferEffect{Outcome: OutcomeWaiting}
 		case merged.HasContent() && targets.wouldReplaceMissingTarget(merged):
 			if plan.effects[index] = (OfferEffect{Outcome: OutcomeWaiting}); index == 0 { // Later uploads may never stop.

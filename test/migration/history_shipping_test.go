@@ -8,6 +8,7 @@ import (
 	"github.com/minio/minio-go/v7"
 
 	"github.com/epochstore/epochstore/internal/importer"
+	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 )
 
@@ -25,6 +26,23 @@ func startVersionedFixture(t *testing.T, key string, bodies ...string) *fixture 
 		f.RequireNoError(f.putObject(f.source, key, body, minio.PutObjectOptions{}))
 	}
 	return f
+}
+
+// writeOffPrimary erases the disks of cluster a, fails over, and writes off the backlog.
+func (f *fixture) writeOffPrimary() {
+	f.t.Helper()
+	f.StopCluster(clusterA)
+	for _, id := range f.ListNodes(clusterA) {
+		f.RequireNoError(f.WipeNode(id))
+	}
+	f.FailOver(clusterB)
+	f.SetLinkRate(0)
+	f.RequireNoError(f.StartCluster(clusterA))
+	f.WaitUntil("the shards of cluster a are restored", func() bool {
+		_, err := f.TryCommand("shard", "restore", "a", "--all", "--write-off")
+		return err == nil
+	})
+	f.WaitUntilDrained()
 }
 
 // The sender omits later content only for a key that follows an unshipped one in its shard, so each shard gets several keys.
@@ -75,24 +93,30 @@ func TestWriteOffImportsAgainAKeyWhoseNoncurrentVersionWasRemoved(t *testing.T) 
 	}
 	f.WaitUntil("the standby has the later uploads", func() bool { return len(f.listHistories(f.clients[clusterB])) >= 16 })
 
-	f.StopCluster(clusterA)
-	for _, id := range f.ListNodes(clusterA) {
-		f.RequireNoError(f.WipeNode(id))
-	}
-	f.FailOver(clusterB)
-	f.SetLinkRate(0)
-	f.RequireNoError(f.StartCluster(clusterA))
-	f.WaitUntil("the shards of cluster a are restored", func() bool {
-		_, err := f.TryCommand("shard", "restore", "a", "--all", "--write-off")
-		return err == nil
-	})
-	f.WaitUntilDrained()
+	f.writeOffPrimary()
 	f.RunCommand("import", "status", f.bucket, "--wait")
 
 	report := f.readReports()["video"]
 	if state := require.Value(f.readObject(f.clients[clusterB], "video", "")); state.body != current || report.IsFailure() {
 		t.Errorf("the import has outcome %q and the object %v, expected the source's current version", report.Outcome, state)
 	}
+}
+
+func TestWriteOffReportsImportedVersionsThatWereLostBeneathAnUpload(t *testing.T) {
+	t.Parallel()
+	f := startVersionedFixture(t, "video", strings.Repeat("c", largeBodySize))
+	f.SetLinkRate(slowLinkRate)
+	f.RequireNoError(f.startImport())
+	f.RunCommand("import", "status", f.bucket, "--wait")
+	f.RequireNoError(f.putObject(f.clients[clusterA], "video", "upload", minio.PutObjectOptions{}))
+	f.WaitUntil("the standby has the upload", func() bool { return len(f.listHistories(f.clients[clusterB])) > 0 })
+	f.writeOffPrimary()
+
+	var violation error
+	if report := f.readReports()["video"]; !report.IsFailure() && report.Versions[0].VersionID == "" {
+		violation = fmt.Errorf("the key has outcome %q, but lacks the version that was imported", report.Outcome)
+	}
+	knownbug.ExpectFailure(t, "import11-04", violation)
 }
 
 func TestUndoRestoresNoKeyThatWasDeletedBeforeItsImport(t *testing.T) {

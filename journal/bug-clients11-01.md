@@ -15,3 +15,5 @@ That is valid only for a version that has been current, which an imported noncur
 The test imports 24 such keys over a slow link, and stops the primary once the standby lists an old version. A key is affected only if it follows an unshipped one in its shard.
 
 **Fix.** A unit never omits the content above an imported version, so the peer merges the current version first. Users' uploads above it still ship by themselves, so a busy key makes progress. No format changes.
+
+**Independent test.** The original case passes on real processes, and a review of the change found no other way to cause it.

@@ -14,3 +14,5 @@ beneath it for content from before the failover, because it has the epoch of the
 The test does the same with one key.
 
 **Fix.** `FindUndoSource` ends its search at an imported delete marker, held or not. This is a read, so it also covers markers that an older release has held, and no format changes.
+
+**Independent test.** The original case passes on real processes, and a review of the change found no other way to cause it.

@@ -10,3 +10,5 @@ Two versions that the source had stored within one second kept that date. After 
 **Fix.** From cluster version 5, an import marks such dates as shared, so they validate neither version. Versions that were imported earlier keep their dates.
 
 **Cost.** A request for such a version with only a date as its validator gets the whole body.
+
+**Independent test.** The original case passes on real processes, and a review of the change found no other way to cause it.

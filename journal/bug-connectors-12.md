@@ -12,3 +12,5 @@ A user had uploaded into another owner's bucket. After the import she got 403 fo
 **Cost.** One GetBucketAcl per node, and a `--grantee` for each uploader.
 
 **Open.** If the source refuses GetBucketAcl, an unmapped uploader is still taken for the bucket's owner. Failing instead would fail every key for a source key with the permissions that earlier releases documented.
+
+**Independent test.** The original case passes on real processes, and a review of the change found no other way to cause it.

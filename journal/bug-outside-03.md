@@ -11,3 +11,5 @@ With the documented permissions, the source answered `GET ?object-lock` with 403
 Tags had the same mistake (K-8): S3 omits `x-amz-tagging-count` for a key that may not read them. They are now always requested, and a refusal fails the key.
 
 **Cost.** The key needs `s3:GetBucketObjectLockConfiguration`. Each version without tags takes one more request. So that this does not worsen connectors-08, a throttled request is now repeated by itself, not with all downloads of its key.
+
+**Independent test.** The original case passes on real processes, and the check refused no MinIO, SeaweedFS 4.18 or epochstore bucket without object lock.

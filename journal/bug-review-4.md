@@ -10,3 +10,5 @@ A key with 1,000 versions and 18 kB of metadata in each needs a command of more 
 **Fix.** `KeyImport.AddVersion` adds up the encoded records, and fails the key beyond 15 MiB with that reason.
 
 **Cost.** Each record is encoded once more. A key between 15 and 16 MiB now fails too.
+
+**Independent test.** On real processes, a key of 1,000 versions with 19 kB of metadata each failed alone with its reason, and one of 800 was imported and shipped.

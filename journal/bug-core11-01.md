@@ -14,3 +14,5 @@ Their empty replicas then form a new group in the same incarnation, which the pr
 
 **Fix.** `ListNewShards` lists rebuilt shards too, and counts no watermark of a retired node. After a forced failover or a recovery it lists them while the rebuild runs.
 Wiped nodes then either have acknowledged nothing, or are behind a committed watermark.
+
+**Independent test.** The original case now reports `DisksOutdated`, rebuilds still end, also beside a shard restore, and the changed unit test is as strict.

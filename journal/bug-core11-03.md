@@ -15,3 +15,5 @@ The alert that follows is [promises-01](bug-promises-01.md).
 **Fix.** From cluster version 5, the seed's node checks the packs of its retained copies, and only the readable ones count against the number that the control group has recorded.
 
 **Limit.** Held copies are still compared by their position alone. The restore fetches the unreadable ones from the other cluster, and releases those that it lacks.
+
+**Independent test.** The original case is now refused without `--write-off`, and all 6 readable retained copies survived the restore of a whole deployment.

@@ -19,3 +19,5 @@ That includes a primary that is restored together with the witness, and the prim
 Trusting copies of gracefully stopped nodes fails if the originals ran on and the control voters are restored too.
 
 **Changed tests.** Five tests in restored_files_test.go and restart_evidence_test.go expected a restored quorum to serve. They now restore those shards first, and keep their other assertions.
+
+**Independent test.** The original case passes for either cluster, a whole deployment on copies returned with its unshipped writes, open upload and retained copies, and the five changed tests are as strict, but the fix introduced [backups11-01](bug-backups11-01.md).

@@ -17,3 +17,5 @@ all 40 objects were missing, in 3 of 3 runs. Without the earlier restore none wa
 **Rejected.** `hasBeenPromotedSince` alone would also cover a shard that had no quorum in the forced cluster, because a restore had moved it to absent nodes. Those would drop its only replicas at their return.
 
 **Limit.** A snapshot that starts without `--restored` is not recorded.
+
+**Independent test.** The original case passes, and no object was missing after the merge of an earlier shard restore or of added nodes, after restarts, or after a further shard restore.

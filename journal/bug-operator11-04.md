@@ -17,3 +17,5 @@ A recovery or a forced failover takes one or two, so the new epoch follows at le
 
 **Limit.** No reachable node knows the true number. After more than 16 generations since the backup, or on a snapshot without `--restored`, the operator must still pass `--after-generation`.
 Two forced failovers from the same backup also take the same generation. A generation from the clock would lift the first limit, but `Forks` has an element for each generation.
+
+**Independent test.** The original case passes: both clusters serve all 40 keys, and the control group needs no further recovery.

@@ -18,3 +18,5 @@ One semaphore for all live shipments, taken first, cannot deadlock, but one key'
 
 **Other waits.** A shipment takes the token's lock, `chunkedTransfers`, the blob locks, a window, the key's `scanLock` and `offerLock`, and the link, in that order. The one inversion, an offer that
 already has the link's credits, skips `offerLock`. A batch takes its window's slot and then a load slot. Semaphores outside `internal/replication` were not reviewed.
+
+**Independent test.** A backlog of 635,000 entries, most of them refused by a full standby, shipped without a command once there was room.

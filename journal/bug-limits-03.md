@@ -14,4 +14,4 @@ On full disks, 40,000 delete markers took the nodes to the floor. No removal wor
 With the standby cut off, deleting 8,000 objects of 64 bytes still took a node to 212 KiB, because each leaves a tombstone. Such deletes now stop while compaction still has room, and continue as tombstones are collected. Checking only the leader's disk was not enough: a follower then reached 12 KiB.
 A full node checkpoints early only to release a segment or after 16 KiB of entries. See [the order of the reserve](space-admission.md).
 
-**Not changed.** A full standby still merges the tombstones of keys that it lacks down to its floor. That was not tried.
+**Independent test.** The rule did not hold on a standby, which deletes of missing keys or small objects filled for good: see [space11-01](bug-space11-01.md).

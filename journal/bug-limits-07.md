@@ -17,3 +17,5 @@ drops the others. A holder that gains no chunk in 90 s gives up, and waits 30 s 
 80 shards. Random backoff ends only probably.
 
 **Limit.** A pack that mixes a dropped copy with live chunks frees its space only when it is rewritten. In a first form of the test, whose disks had no reserve for that, one video waited 110 s.
+
+**Independent test.** Replaced videos shipped, and so did uploads beside an object that never fits, but only between its attempts: see [space11-02](bug-space11-02.md).

@@ -22,3 +22,5 @@ On a saturated machine the original script passed without the fix too. These var
 **What failed.** With large bodies, a 507 still came between the deletion of the last dropped pack and the next measurement of its disks. Freeing now stays urgent for 3 s after the last report of garbage.
 
 Five tests evicted copies of a few bytes from disks that lacked 100 MiB or more, or while uploads still fitted. They now use a shortage that the copies can end, and the test above asserts that the old conditions evict nothing.
+
+**Independent test.** Aborted and oversized uploads to the primary, and the replaced videos of limits-07, cost no held copy, but an object that cannot fit on the standby evicts all of its copies: see [space11-02](bug-space11-02.md).

@@ -215,6 +215,12 @@ func (w *worker) filterOffers(batch *receivedBatch, data []byte, hasPlaceholder 
 			index, units = units[0].End-1, units[1:]
 			continue
 		}
+		if isDeferred, err := w.shouldDeferTombstones(batch.merge, offers[index:index+1], shortage); err != nil {
+			return err
+		} else if isDeferred {
+			batch.outcomes[index] = byte(shard.OutcomeNeedContent)
+			continue
+		}
 		offer, body := &offers[index], bodies[index]
 		offer.HasBody = offer.HasBody && shortage == segmentlog.ShortageNone // The reserve is for deletes and edits.
 		// A complete offer from the current epoch almost always wins.
@@ -250,9 +256,13 @@ func (w *worker) filterUnit(batch *receivedBatch, offers []shard.Offer, bodies [
 	if err != nil {
 		return err
 	}
+	isDeferred, err := w.shouldDeferTombstones(&received, offers[unit.Start:unit.End], shortage)
+	if err != nil {
+		return err
+	}
 	offers, outcomes, supersededCount := offers[unit.Start:], batch.outcomes[unit.Start:unit.End], uint64(0)
 	for index, effect := range effects {
-		if effect.Changed != 0 && !offers[index].Record.Content.Deleted && !admitsEdit(shortage, &offers[index]) {
+		if effect.Changed != 0 && (isDeferred || (!offers[index].Record.Content.Deleted && !admitsEdit(shortage, &offers[index]))) {
 			copy(outcomes, slices.Repeat([]byte{byte(shard.OutcomeNeedContent)}, len(outcomes))) // The sender defers the unit.
 			if received.IsPull {
 				return errDiskFull

@@ -53,10 +53,15 @@ func (s *Shard) ClassifyDelete(encoded []byte) (DeleteEffect, error) {
 		return DeleteRemoves, nil
 	case !record.HasContent() && write.Versioning != VersioningExact:
 		return DeleteAddsRow, nil
-	case record.Content.Size+int64(len(codec.Encode(record))) < minFreeingBytes && s.GetTombstoneCount() >= maxPromptTombstoneCount:
+	case s.ShouldAwaitCollection(record):
 		return DeleteAwaitsCollection, nil
 	}
 	return DeleteRemoves, nil
+}
+
+// ShouldAwaitCollection reports whether the removal of record frees space only once the shard's tombstones are collected.
+func (s *Shard) ShouldAwaitCollection(record *object.Record) bool {
+	return record.Content.Size+int64(len(codec.Encode(record))) < minFreeingBytes && s.GetTombstoneCount() >= maxPromptTombstoneCount
 }
 
 func (s *Shard) classifyPurge(prefix object.Key) (effect DeleteEffect, err error) {

@@ -15,3 +15,5 @@ An attempt measured the rate without waiting for an overdue round. Two runs of 1
 It was not kept, because it also limits bursts in a round that ends in time, which `TestUploadLimiterRefusesNothingWithoutSustainedOverload` forbade.
 
 **Fix.** The limiter is gone. The [size of the log and the free space](space-admission.md) decide, so no rate has to be measured first.
+
+**Independent test.** The original case was not repeated; on five nodes with disks of 150 MiB, 36 of 1,149 plain uploads got `SlowDown` and none 507.

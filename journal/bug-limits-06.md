@@ -15,3 +15,5 @@ With one node running 1% of the time, 1,240 of 6,013 uploads got 507 beside 17 M
 In one run afterwards, no upload got 507, and 31 of 6,018 got `SlowDown`.
 
 **What failed.** [Backpressure](space-admission.md) alone turned the 507 into `SlowDown` for 1,528 of 6,014 uploads. Bounding only the shards was not enough either: the few entries that the follower lacked of the control group kept the same segments.
+
+**Independent test.** In one run of the original case on a saturated machine, no upload got 507, but 616 of 6,015 got `SlowDown`.

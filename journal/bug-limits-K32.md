@@ -12,3 +12,5 @@ After a burst on five nodes with one file system each, the logs held 956 of 1,50
 
 **Fix.** Uploads are [throttled](space-admission.md) first. If a log still fills its disk, as a standby's can, packing may use the reserve of each pack disk that shares a file system with a log.
 It borrows at most the size of that log, and only for a code that is cheaper than three copies. A dedicated pack disk would never get the space back, and keeps its reserve for rewrites.
+
+**Independent test.** The original case stored every upload, and mixed loads on nearly full disks with killed and paused nodes lost nothing.

@@ -31,6 +31,9 @@ time, so its names and figures may be out of date. The [manual](../README.md#doc
 | [replaced-state](replaced-state.md) | Requests that restate what the drain has just replaced |
 | [unsettled-limits](unsettled-limits.md) | Bounding the work and the authority on an unsettled key |
 | [access-ceiling](access-ceiling.md) | Access to a key whose body is missing |
+| [known-changes](known-changes.md) | What a shard stores of the changes that it could not merge |
+| [key-history-bounds](key-history-bounds.md) | Bounding the work on a key with many versions, edits and removals |
+| [unconfirmed-tags](unconfirmed-tags.md) | The tags of a restored object |
 | [deployment-clock](deployment-clock.md) | One clock for the dates of writes and epochs |
 | [operator-steps](operator-steps.md) | Asking the operator where the nodes lack evidence |
 | [one-node-short](one-node-short.md) | Draining without a node that is lost for good |
@@ -63,6 +66,8 @@ time, so its names and figures may be out of date. The [manual](../README.md#doc
 | [transport](transport.md) | The cost of a message between nodes |
 | [buffer-reuse](buffer-reuse.md) | Bounding the memory of large buffers |
 | [upload-admission](upload-admission.md) | Admitting a few uploads on slow disks |
+| [space-admission](space-admission.md) | Who may use the last bytes of a disk |
+| [link-monitor](link-monitor.md) | Choosing leaders by their links |
 | [fair-admission](fair-admission.md) | Sharing a node among users under overload |
 | [sharing-one-machine](sharing-one-machine.md) | Forty nodes on 32 cores |
 | [processor-contention](processor-contention.md) | The run-queue meter, which entry pacing and charged commands replaced |

@@ -20,3 +20,5 @@ With cluster a down and a0 restarting every 6 s, b was not promoted in 120 s. On
 
 **Rejected without a trial.** Dates in the control log would need the clocks of two sites to agree, and a restarted group would replay evidence of any age.
 A probation for silence, in place of restarts, would move leaders for minutes after an overload.
+
+**Independent test.** The fix held with a0 restarting every 2.8 s, and repeated pauses of the primary for 4.5 s or stalls of every node caused no failover.

@@ -13,3 +13,5 @@ With the link between a1 and a2 down, each answered 503 for the shards that the 
 **Fix.** A leader's [link penalty](link-monitor.md) counts the gateways of its cluster, so both ends of the link hand their leaderships to a third replica. That includes the control leadership.
 
 **Limit.** Nothing relays a request. If failed links leave a shard no replica that every gateway reaches, some gateways still answer 503 for it and pass their health check. `status` reports `NodeLinksDown`.
+
+**Independent test.** Random partial partitions gave no second primary and no stale read, and every round settled without an operator.

@@ -13,3 +13,5 @@ While a0 was down, a voter of b could keep the control leadership. Above a round
 **Fix.** A leader at another site hands over to any voter of the primary that has caught up, is not on probation and could reach a quorum. Without the last condition, a voter that cannot win would cost an election every few seconds.
 
 **Limit.** The transfer needs the target to have caught up, which a slow link can delay. In virtual time, a leader elected in b at a round trip of 2.8 s handed over after 4 s. The failure detector still counts reports and not leases.
+
+**Independent test.** With a0 down and the clusters cut from each other, a leader elected in b handed over to a1 within about 3 s; a slow link was not tested.

@@ -14,3 +14,5 @@ After the return of b, b1 could connect to its peers but accepted no connection.
 A learner that can be called but stays silent in Raft for 10 s is left out for 30 s. `node list` and `status` show Raft's voters.
 
 **Rejected without a trial.** Repairing every replica that is silent in Raft would also destroy a replica that has stopped because it holds the only copy of committed writes. So only the network decides.
+
+**Independent test.** A standby or a witness that accepted no connection lost its votes after the repair delay, and had them again within 3 s of the repair.

@@ -17,3 +17,5 @@ In console-2, the standby was cut from the witness, and `status` was healthy alt
 **What failed.** The first version compared a member with the commit index of 0.3 to 0.6 s ago, which a distant voter may never have. A member is now timed from one commit index to the next.
 
 **Limit.** A new leader needs a second to find a lagging replica. A shard without a leader has only its replicas' own word, and is reported for the missing leader.
+
+**Independent test.** `status` reported each one-way cut, and no problem on a starved core or between the steps of a rolling upgrade from cluster version 4.

@@ -12,3 +12,5 @@ The witness was replaced while b was down. After the loss of a, b and the new wi
 
 **Fix.** A node that cannot renew offers its control state to every voter that answers with an older revision. That needs no entry in the configuration file of b.
 The receiver checks it as it checks one that it has fetched, and the confirmation of its replica is unchanged.
+
+**Independent test.** By reading, an offered state passes the same checks as a fetched one; random faults with wiped and restored disks lost no write.

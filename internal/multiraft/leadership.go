@@ -254,7 +254,8 @@ func (r *replica) listTransferTargets() []topology.NodeID {
 		return r.isActive(node) && r.leader.getFollower(node).requestsLeadership
 	})
 	preferred := r.desiredVoters[max(requester, 0):][:1]
-	if !r.canSupplyFollowers(preferred[0]) || r.hasWorseLinks(preferred[0]) || (requester < 0 && (r.isNewAfterRestart() || r.isNewAndShipping() || r.isNewControlLeader() || r.isOnProbation(preferred[0]))) {
+	isOnProbation := r.isOnProbation(preferred[0]) || r.isOnLinkProbation(preferred[0])
+	if !r.canSupplyFollowers(preferred[0]) || r.hasWorseLinks(preferred[0]) || (requester < 0 && (r.isNewAfterRestart() || r.isNewAndShipping() || r.isNewControlLeader() || isOnProbation)) {
 		return nil
 	}
 	return preferred

@@ -26,13 +26,22 @@ const (
 	lowerPenaltyTicks = 30
 	// maxHigherPenaltyTicks bounds how long a follower whose links have recovered waits for a leadership.
 	maxHigherPenaltyTicks = 100
+	// firstComparisonTicks is the start of a term, in which a higher penalty counts as the reason for the change of leader.
+	firstComparisonTicks = 10
 )
 
 // penaltyComparison is a leader's comparison of a follower's LinkPenalty with its own.
 type penaltyComparison struct {
 	lowerTicks int // The consecutive ticks in which it was lower.
-	// higherTicks rises in each tick in which it is higher and falls in the others, so a link that flaps attracts no leadership.
+	// higherTicks rises in each tick in which it is higher and falls in the others.
 	higherTicks int
+}
+
+// linkProbation outlasts the terms of a leader, so that a preferred peer whose link flaps does not get the leadership back in every cycle.
+type linkProbation struct {
+	term           uint64 // The last term of this replica that began while the peer had a higher penalty.
+	lastHigherTick int
+	probationTicks int // It starts with the second such term in a row, and doubles with each further one.
 }
 
 // SetLinkPenalties replaces the node's penalty for each group. The caller must not modify penalties afterwards.
@@ -64,12 +73,35 @@ func (r *replica) compareLinkPenalties() {
 			c.lowerTicks = 0
 		case excess > 0:
 			c.lowerTicks, c.higherTicks = 0, min(c.higherTicks+1, maxHigherPenaltyTicks)
+			r.extendLinkProbation(node)
 		case excess < 0:
 			c.lowerTicks, c.higherTicks = c.lowerTicks+1, max(c.higherTicks-1, 0)
 		default:
 			c.lowerTicks, c.higherTicks = 0, max(c.higherTicks-1, 0)
 		}
 	}
+}
+
+// extendLinkProbation runs in each tick in which peer has a higher penalty than this leader.
+func (r *replica) extendLinkProbation(peer topology.NodeID) {
+	probation, found := r.linkProbations[peer]
+	if probation.term != r.leader.term {
+		if r.loop.tick-r.leader.startTick >= firstComparisonTicks {
+			return
+		}
+		probation.term, probation.probationTicks = r.leader.term, min(max(2*probation.probationTicks, minProbationTicks), stableUptimeTicks)
+		if !found || r.loop.tick-probation.lastHigherTick >= stableUptimeTicks {
+			probation.probationTicks = 0
+		}
+	}
+	probation.lastHigherTick = r.loop.tick
+	r.linkProbations[peer] = probation
+}
+
+// isOnLinkProbation reports whether the links of peer have yet to work for long enough for it to get the leadership merely because it is preferred.
+func (r *replica) isOnLinkProbation(peer topology.NodeID) bool {
+	probation := r.linkProbations[peer]
+	return probation.term == r.leader.term && r.loop.tick-probation.lastHigherTick < probation.probationTicks
 }
 
 func (r *replica) hasBetterLinks(node topology.NodeID) bool {

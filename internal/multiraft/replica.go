@@ -67,6 +67,8 @@ type replica struct {
 	snapshot      snapshotImport
 	salvage       salvage
 	peerStarts    map[topology.NodeID]peerStart
+
+	linkProbations map[topology.NodeID]linkProbation
 }
 
 // openReplica loads a replica's state machine. The Raft loop must then start it.
@@ -93,7 +95,7 @@ func openReplica(host *Host, id GroupID, stored *storedReplica) (*replica, error
 	}
 	r.confirmation.followsGracefulStop = stored.state.hasStoppedGracefully && !stored.state.isDamaged
 	r.confirmation.lastChangeIndexAtOpen = r.log.findLastMembershipChange(r.hardState.Commit)
-	r.applier, r.peerStarts = newApplier(r), map[topology.NodeID]peerStart{}
+	r.applier, r.peerStarts, r.linkProbations = newApplier(r), map[topology.NodeID]peerStart{}, map[topology.NodeID]linkProbation{}
 	r.suspendVotes()
 	if r.node, err = raft.NewRawNode(r.newRaftConfig()); err != nil {
 		return nil, err

@@ -12,6 +12,7 @@ import (
 	"github.com/epochstore/epochstore/internal/admin/problem"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/network/transport"
+	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/tools/s3client"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -189,5 +190,49 @@ func TestDistantVotersDoNotCountAsLagging(t *testing.T) {
 				f.t.Fatal("status reports lagging voters at a round trip of 1.2 s")
 			}
 		}
+	})
+}
+
+func TestFlappingLinkStopsMovingTheLeadership(t *testing.T) {
+	runPartialFailureTest(t, 3, control.DefaultRepairDelay, func(f bucketFixture) {
+		a0, b1 := topology.NewNodeID(topology.ClusterA, 0), topology.NewNodeID(topology.ClusterB, 1)
+		flapLink := func(cycleCount int) (term uint64) {
+			for range cycleCount {
+				heal := f.cutLinks(a0, func(node topology.NodeID) bool { return node == b1 })
+				time.Sleep(linkFailureTimeout)
+				heal()
+				time.Sleep(4 * time.Second)
+			}
+			return require.Value(f.operator.GetInventory(f.t.Context(), a0)).Statuses[0].Term
+		}
+		expected := flapLink(3)
+		if term := flapLink(3); term != expected {
+			f.t.Errorf("the shard has term %d after three more cycles, expected %d", term, expected)
+		}
+		time.Sleep(3 * linkFailureTimeout)
+		if leader := f.findShardLeader(topology.ClusterA); leader != a0 {
+			f.t.Errorf("%s leads after the repair of the link, expected a0", leader)
+		}
+	})
+}
+
+// Heavy packet loss between the clusters fails one link after another. Here none of them is the link that the shard ships on.
+func TestLinksThatFailInTurnStopMovingTheLeadership(t *testing.T) {
+	runPartialFailureTest(t, 3, control.DefaultRepairDelay, func(f bucketFixture) {
+		a0, b1 := topology.NewNodeID(topology.ClusterA, 0), topology.NewNodeID(topology.ClusterB, 1)
+		failLinksInTurn := func(cycleCount int) (term uint64) {
+			for range cycleCount {
+				heal := f.cutLinks(f.findShardLeader(topology.ClusterA), func(node topology.NodeID) bool { return node == b1 })
+				time.Sleep(linkFailureTimeout)
+				heal()
+				time.Sleep(2 * time.Second)
+			}
+			return require.Value(f.operator.GetInventory(f.t.Context(), a0)).Statuses[0].Term
+		}
+		var violation error
+		if expected, term := failLinksInTurn(4), failLinksInTurn(2); term != expected {
+			violation = fmt.Errorf("the shard has term %d after two more cycles, expected %d", term, expected)
+		}
+		knownbug.ExpectFailure(f.t, "quorum11-02", violation)
 	})
 }

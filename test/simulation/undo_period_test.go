@@ -37,25 +37,25 @@ func TestUndoRevivesNoKeyThatWasDeletedAfterThePeriod(t *testing.T) {
 	})
 }
 
-// The first version is removed in the period, and the second after it.
+// The first version of "contract" is removed in the period, and the second after it. For "control", the order is reversed.
 func TestUndoRevivesNoKeyWhoseLastVersionWasRemovedAfterThePeriod(t *testing.T) {
 	const b, offset = topology.ClusterB, 2 * control.HoldDuration
 	runVersionTest(t, func(f versionFixture) {
 		f.enableVersioning()
 		first := f.putWithACL(topology.ClusterA, s3client.Request{Key: "contract", Body: []byte("first")}, "private")
+		noncurrent := f.putWithACL(topology.ClusterA, s3client.Request{Key: "control", Body: []byte("first")}, "private")
+		current := f.putWithACL(topology.ClusterA, s3client.Request{Key: "control", Body: []byte("second")}, "private")
 		f.runFailback(func(topology.Site) {}, func(topology.Site) {})
 		second := f.putWithACL(b, s3client.Request{Key: "contract", Body: []byte("second")}, "private")
 		f.deleteVersion(b, "contract", first)
+		f.deleteVersion(b, "control", current)
 		require.NoError(f.t, f.waitForStatus(chaos.CheckDrained))
 		runWithClockOffset(f.machines, offset)
 		f.client.ClockOffset = offset
 		f.deleteVersion(b, "contract", second)
+		f.deleteVersion(b, "control", noncurrent)
 		require.NoError(f.t, f.waitForStatus(chaos.CheckDrained))
-		var violation error
-		if require.Value(f.admin.UndoRemovals(f.t.Context(), firstEpochUndo, func(key admin.UndoneKey) error { return key.Error })).RestoredCount > 0 {
-			violation = errors.New("the undo revived a key that had content until after the period")
-		}
-		knownbug.ExpectFailure(f.t, "recovery11-02", violation)
+		f.requireUndo(firstEpochUndo, "control")
 	})
 }
 

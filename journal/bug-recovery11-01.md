@@ -1,9 +1,10 @@
 # recovery11-01: a write-off for one reason covers others that no refusal has named
 
 - Class: LOSS
-- State: open
+- State: fixed
 - Found by: an independent test of the fixes of [runbook-01](bug-runbook-01.md) and [runbook-02](bug-runbook-02.md)
-- Test: `TestRefusalForAnUndrainedEpochNamesUnreadableBodies`, `TestRefusalForUnreadableBodiesNamesHeldCopies` (test/simulation, expected failures)
+- Test: `TestRefusalForAnUndrainedEpochNamesUnreadableBodies`, `TestRefusalForUnreadableBodiesNamesHeldCopies`, `TestWriteOffOfAnEpochCoversNoBodyOfAnUnreachableSource` (test/simulation), `TestWriteOffFlagTakesOptionalKinds` (cmd/epochstore)
+- Cost: a command with `--write-off` now reads every body of its source first, so a primary's shard is down for that long too. If the read takes over 1 s, or the source is incomplete (10 s), a restore repeats its 12 s wait for a quorum. A refusal for an undrained epoch comes only after the read
 
 The operator runs `rebuild` without `--write-off` first, as the manual advises, and adds the option for the reason that the refusal gives. The retired cluster's disks are intact.
 
@@ -14,8 +15,16 @@ The operator runs `rebuild` without `--write-off` first, as the manual advises, 
 
 Both repeat, and nothing is lost if the stopped cluster is started instead. Neither is a regression.
 
-**Cause.** `--write-off` is one flag, and each check returns at its first reason: known damage, an undrained epoch, the read of the source, retained copies, held copies. The flag skips them all.
-`shard restore` has the same checks. On the primary it always needs the flag, so it never reads its source.
+**Cause.** `--write-off` was one flag, and each check returned at its first reason: known damage, an undrained epoch, the read of the source, retained copies, held copies. The flag skipped them all.
+`shard restore` had the same checks. On the primary it always needs the flag, so it never read its source.
 
-**What a fix needs.** The flag must name its reasons, and every other check must still run. A refusal that lists all reasons is simpler, but would follow the read of every body,
-and so delay the restore of a primary's shard by as long. Neither has been built.
+**Fix.** Both commands always read the source, and a refusal lists both kinds of loss: `replicas` (unshipped writes, retained and held copies) and `bodies`.
+A bare flag covers the one kind that applies. If both do, the command needs `--write-off=replicas,bodies`. Bodies are written off only in the shards that the command found incomplete,
+and by a repeated command only where damage is known. A bare flag that is spent on bodies reaches the control group without a write-off. No format changes.
+
+The reproducer's second command is now refused in both variants, and every object is intact.
+
+**Limits.**
+- The restore of both clusters has no source for its first command. So `shard restore --write-off` still discards replicas, unread, if the source's shard has no reachable quorum and no known damage. It no longer writes off bodies then.
+- A bare flag is not tied to an earlier refusal. If the one kind that applies changes between two commands, or a repeated command finds new damage, it covers that.
+- Within `replicas`, the refusal gives the first instance, and says that the write-off covers the others.

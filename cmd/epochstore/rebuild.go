@@ -18,10 +18,10 @@ func newRebuildCommand() *cobra.Command {
 		Short: "Replace a destroyed standby with new nodes, and copy everything from the primary",
 		Long: "Retire every node of a destroyed standby, and copy every record from the primary to the named\n" +
 			"nodes. Create them with \"node create\" and start them first. The primary keeps taking writes.\n" +
-			"Without --write-off, it first reads every body of the primary, and changes nothing if one is unreadable.",
+			"It first reads every body of the primary, and changes nothing if it would lose what is not written off.",
 		Args: cobra.MinimumNArgs(2),
 	}
-	writeOff := command.Flags().Bool("write-off", false, "give up, for good, the acknowledged writes that the primary lacks or cannot read, and the retained and held copies")
+	writeOff := addWriteOffFlag(command)
 	noWait := command.Flags().Bool("no-wait", false, "return without waiting for the copy")
 	return setOperatorRunner(command, func(command *cobra.Command, client *operator.Operator, file *config.File, arguments []string) error {
 		cluster, clusterError := topology.ParseCluster(arguments[0])
@@ -29,8 +29,8 @@ func newRebuildCommand() *cobra.Command {
 		if err := errors.Join(clusterError, nodesError); err != nil {
 			return err
 		}
-		err := client.Rebuild(command.Context(), cluster, nodes, *writeOff)
-		if errors.Is(err, control.ErrUndrained) {
+		err := client.Rebuild(command.Context(), cluster, nodes, writeOff.isEnabled, writeOff.kinds...)
+		if errors.Is(err, control.ErrUndrained) && !errors.Is(err, operator.ErrIncompleteSource) {
 			return fmt.Errorf("%w; start it on its disks to drain them, or give them up with --write-off", err)
 		}
 		if err != nil {

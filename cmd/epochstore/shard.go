@@ -31,7 +31,7 @@ func newShardRestoreCommand() *cobra.Command {
 		Args:    cobra.MinimumNArgs(1),
 	}
 	all := command.Flags().Bool("all", false, "restore every shard of the cluster that has lost its quorum")
-	writeOff := command.Flags().Bool("write-off", false, "give up, for good, acknowledged writes, bodies, and retained and held copies that only the lost replicas held")
+	writeOff := addWriteOffFlag(command)
 	noWait := command.Flags().Bool("no-wait", false, "return without waiting until the shards serve")
 	return setOperatorRunner(command, func(command *cobra.Command, client *operator.Operator, _ *config.File, arguments []string) error {
 		cluster, clusterError := topology.ParseCluster(arguments[0])
@@ -42,9 +42,9 @@ func newShardRestoreCommand() *cobra.Command {
 		if *all == (len(shards) > 0) {
 			return errors.New("pass either --all or shard numbers")
 		}
-		restored, err := client.RestoreShards(command.Context(), cluster, shards, *writeOff)
+		restored, err := client.RestoreShards(command.Context(), cluster, shards, writeOff.isEnabled, writeOff.kinds...)
 		switch {
-		case errors.Is(err, control.ErrUndrained):
+		case errors.Is(err, control.ErrUndrained) && !errors.Is(err, operator.ErrIncompleteSource):
 			return fmt.Errorf("shards %v: %w; start their nodes on their disks, use shard resume if only one is lost, or give those writes up with --write-off", restored, err)
 		case err != nil:
 			return err

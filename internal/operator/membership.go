@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -109,12 +110,9 @@ func (o *Operator) WaitUntilSettled(ctx context.Context) (*control.Configuration
 }
 
 // Rebuild replaces the lost cluster with running, empty nodes and starts the
-// copy from the primary. writeOff permits the loss of what the primary lacks.
-func (o *Operator) Rebuild(ctx context.Context, cluster topology.Site, nodes []topology.Node, writeOff bool) error {
-	if err := o.startRebuild(ctx, cluster, nodes, writeOff, false); err != nil || !writeOff {
-		return err
-	}
-	return o.writeOffBodies(ctx, cluster, nil)
+// copy from the primary. writeOff permits the loss of kinds, or without any, of the one kind that applies.
+func (o *Operator) Rebuild(ctx context.Context, cluster topology.Site, nodes []topology.Node, writeOff bool, kinds ...LossKind) error {
+	return o.startRebuild(ctx, cluster, nodes, writeOffScope{writeOff, kinds}, nil)
 }
 
 // WaitUntilRebuilt returns when cluster has a complete copy, and the control group no longer counts the votes of retired nodes.
@@ -124,8 +122,8 @@ func (o *Operator) WaitUntilRebuilt(ctx context.Context, cluster topology.Site) 
 	})
 }
 
-// startRebuild reads every body of the primary, unless writeOff or isSourceRead is set.
-func (o *Operator) startRebuild(ctx context.Context, cluster topology.Site, nodes []topology.Node, writeOff, isSourceRead bool) error {
+// startRebuild reads every body of the primary, unless source has the result of that read.
+func (o *Operator) startRebuild(ctx context.Context, cluster topology.Site, nodes []topology.Node, writeOff writeOffScope, source *sourceState) error {
 	if err := o.checkRunning(ctx, nodes); err != nil {
 		return err
 	}
@@ -139,6 +137,9 @@ func (o *Operator) startRebuild(ctx context.Context, cluster topology.Site, node
 	}
 	if incarnation > 1 && !slices.ContainsFunc(nodes, func(node topology.Node) bool { return !configuration.IsMember(node.ID) }) {
 		if configuration.Clusters[cluster].Rebuilding || o.countLedShards(ctx, cluster, bootTimeout) == configuration.ShardCount {
+			if writeOff.permitsKind(LossOfBodies) {
+				return o.writeOffLaterDamage(ctx, cluster, nil)
+			}
 			return nil // An earlier run has started or completed this rebuild.
 		}
 		return fmt.Errorf(`the nodes are already members of cluster %s, which does not serve all of its shards; rebuild it on new nodes, or run "epochstore shard restore %[1]s --all"`, cluster)
@@ -146,19 +147,22 @@ func (o *Operator) startRebuild(ctx context.Context, cluster topology.Site, node
 	if o.countLedShards(ctx, cluster, probeTimeout) == configuration.ShardCount {
 		return fmt.Errorf("cluster %s serves all of its shards, so it needs no rebuild; use node replace", cluster)
 	}
-	command := control.RebuildCluster{Cluster: cluster, Incarnation: incarnation, Nodes: nodes, WriteOff: writeOff}
-	if !writeOff {
-		if err := configuration.CheckUncountedCopies(cluster, object.Version{}, time.Now()); err != nil {
-			return err
-		}
-		start := time.Now()
-		if err := o.checkLastCopies(ctx, command, cluster, listShards(configuration.ShardCount), isSourceRead); err != nil {
-			return err
-		}
-		if !isSourceRead && time.Since(start) > probeTimeout { // The cluster may have returned meanwhile.
-			return o.startRebuild(ctx, cluster, nodes, writeOff, true)
-		}
+	start, isSourceRead := time.Now(), source != nil
+	if source, err = o.inspectSource(ctx, cluster, listShards(configuration.ShardCount), source); err != nil {
+		return err
 	}
-	_, err = o.Submit(ctx, command)
-	return err
+	command, bodyLoss := control.RebuildCluster{Cluster: cluster, Incarnation: incarnation, Nodes: nodes}, source.getBodyLoss(cluster)
+	configuration = o.GetConfiguration()
+	replicaLoss := cmp.Or(findReplicaLoss(configuration, command, cluster, bodyLoss), configuration.CheckUncountedCopies(cluster, object.Version{}, time.Now()))
+	if err := writeOff.checkLosses(replicaLoss, bodyLoss); err != nil {
+		return err
+	}
+	if !isSourceRead && time.Since(start) > probeTimeout { // The cluster may have returned meanwhile.
+		return o.startRebuild(ctx, cluster, nodes, writeOff, source)
+	}
+	command.WriteOff = writeOff.narrowToSource(source).permitsKind(LossOfReplicas)
+	if _, err = o.Submit(ctx, command); err != nil {
+		return describeReplicaLoss(err)
+	}
+	return o.writeOffBodies(ctx, cluster, source.listIncompleteShards())
 }

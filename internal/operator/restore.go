@@ -30,17 +30,20 @@ const (
 type clusterInventory map[topology.NodeID]multiraft.Inventory
 
 // RestoreShards starts a new incarnation of those of candidates that have lost their quorum in cluster,
-// and returns them. Nil selects every shard. writeOff permits the loss of what the other cluster lacks.
-func (o *Operator) RestoreShards(ctx context.Context, cluster topology.Site, candidates []topology.ShardID, writeOff bool) ([]topology.ShardID, error) {
-	restored, err := o.startRestores(ctx, cluster, candidates, writeOff, false)
-	if err == nil && writeOff { // This includes the restores that an earlier run has started.
-		err = o.writeOffBodies(ctx, cluster, candidates)
+// and returns them. Nil selects every shard. writeOff permits the loss of kinds, or without any, of the one kind that applies.
+func (o *Operator) RestoreShards(ctx context.Context, cluster topology.Site, candidates []topology.ShardID, writeOff bool, kinds ...LossKind) ([]topology.ShardID, error) {
+	scope := writeOffScope{writeOff, kinds}
+	restored, err := o.startRestores(ctx, cluster, candidates, scope, nil, clusterInventory{})
+	// A write-off without kinds that has started a restore is spent on that. Otherwise it covers the restores that an earlier run has started.
+	if err == nil && scope.permitsKind(LossOfBodies) && (len(restored) == 0 || len(kinds) > 0) {
+		err = o.writeOffLaterDamage(ctx, cluster, candidates)
 	}
 	return restored, err
 }
 
-// startRestores reads the bodies of the lost shards in the other cluster, unless writeOff or isSourceRead is set.
-func (o *Operator) startRestores(ctx context.Context, cluster topology.Site, candidates []topology.ShardID, writeOff, isSourceRead bool) ([]topology.ShardID, error) {
+// startRestores reads the bodies of the lost shards in the other cluster, unless source has the result of that read.
+// answered collects the last answer of each node, even if it has since stopped.
+func (o *Operator) startRestores(ctx context.Context, cluster topology.Site, candidates []topology.ShardID, writeOff writeOffScope, source *sourceState, answered clusterInventory) ([]topology.ShardID, error) {
 	configuration, err := o.Refresh(ctx)
 	if err != nil {
 		return nil, err
@@ -59,7 +62,6 @@ func (o *Operator) startRestores(ctx context.Context, cluster topology.Site, can
 		return nil, err
 	}
 	var inventory clusterInventory
-	answered := clusterInventory{} // The last answer of each node, even if it has since stopped.
 	for inventory == nil || time.Now().Before(deadline) {
 		if configuration, inventory, err = o.pollInventory(ctx, cluster); err != nil {
 			return nil, err
@@ -72,48 +74,72 @@ func (o *Operator) startRestores(ctx context.Context, cluster topology.Site, can
 			return nil, nil
 		}
 	}
-	command := control.RestoreShards{Cluster: cluster, WriteOff: writeOff}
+	command := control.RestoreShards{Cluster: cluster}
 	planned := slices.Clone(configuration.Clusters[cluster].Placement)
 	for _, shard := range lost {
 		if inventory.hasLeader(configuration.Clusters[cluster], shard) {
 			return nil, fmt.Errorf("the leader of shard %d has not reached the control group, which alone can tell whether its disk is old; nothing was changed", shard)
 		}
 		plan, err := inventory.planRestore(configuration, cluster, planned, shard)
-		if err == nil && writeOff {
+		if err == nil && writeOff.isEnabled {
 			err = answered.checkSeed(configuration, cluster, plan)
 		}
 		if err == nil && configuration.ClusterVersion >= release.VersionKeyUnits {
 			plan.SeedState, err = o.fetchSeedState(ctx, plan)
-		}
-		if err == nil && !writeOff {
-			err = o.subtractUnreadableCopies(ctx, configuration, plan)
-		}
-		if err == nil && !writeOff {
-			seed := plan.SeedState
-			if seed == nil {
-				seed, _ = o.fetchSeedState(ctx, plan) // A node of 1.1.0 cannot answer, and counts as empty.
-			}
-			err = configuration.CheckUncountedCopies(cluster, cmp.Or(seed, &control.ReplicaState{}).Shipped, time.Now())
 		}
 		if err != nil {
 			return nil, fmt.Errorf("%w; nothing was changed", err)
 		}
 		command.Plans = append(command.Plans, plan)
 	}
-	if !writeOff {
-		start := time.Now()
-		if err := o.checkLastCopies(ctx, command, cluster, lost, isSourceRead); err != nil {
-			return lost, err
-		}
-		if !isSourceRead && time.Since(start) > probeTimeout { // The plans are outdated, and replicas may have returned.
-			return o.startRestores(ctx, cluster, lost, writeOff, true)
-		}
+	start, isSourceRead := time.Now(), source != nil
+	if source, err = o.inspectSource(ctx, cluster, lost, source); err != nil {
+		return lost, err
 	}
+	covered, err := o.checkRestoreLosses(ctx, command, writeOff, source)
+	if err != nil {
+		return lost, err
+	}
+	if !isSourceRead && time.Since(start) > probeTimeout { // The plans are outdated, and replicas may have returned.
+		return o.startRestores(ctx, cluster, lost, writeOff, source, answered)
+	}
+	command.WriteOff = writeOff.narrowToSource(covered).permitsKind(LossOfReplicas)
 	if _, err = o.Submit(ctx, command); errors.Is(err, control.ErrConflict) && o.hasEpochBegunSince(ctx, configuration) {
 		// The loss of these shards starts an automatic failover at about the same time.
-		return o.startRestores(ctx, cluster, lost, writeOff, true)
+		return o.startRestores(ctx, cluster, lost, writeOff, source, answered)
+	} else if err != nil {
+		return lost, describeReplicaLoss(err)
 	}
-	return lost, err
+	return lost, o.writeOffBodies(ctx, cluster, covered.listIncompleteShards())
+}
+
+// checkRestoreLosses refuses command, which has no write-off, unless writeOff covers its losses. It returns the part of source whose bodies are written off.
+func (o *Operator) checkRestoreLosses(ctx context.Context, command control.RestoreShards, writeOff writeOffScope, source *sourceState) (*sourceState, error) {
+	configuration, bodyLoss := o.GetConfiguration(), source.getBodyLoss(command.Cluster)
+	if bodyLoss == nil && writeOff.permitsKind(LossOfReplicas) {
+		return source, nil
+	}
+	replicaLoss := findReplicaLoss(configuration, command, command.Cluster, bodyLoss)
+	if configuration.GetPrimary() == command.Cluster { // Apply cannot begin the new epoch, because the operator has no catalog.
+		replicaLoss = fmt.Errorf("%w: the lost replicas may hold acknowledged writes that cluster %s lacks", control.ErrUndrained, command.Cluster.GetPeer())
+	}
+	for index := 0; replicaLoss == nil && index < len(command.Plans); index++ {
+		plan := command.Plans[index]
+		if err := o.subtractUnreadableCopies(ctx, configuration, plan); err != nil {
+			return nil, fmt.Errorf("%w; nothing was changed", err)
+		}
+		seed := plan.SeedState
+		if seed == nil {
+			seed, _ = o.fetchSeedState(ctx, plan) // A node of 1.1.0 cannot answer, and counts as empty.
+		}
+		replicaLoss = configuration.CheckUncountedCopies(command.Cluster, cmp.Or(seed, &control.ReplicaState{}).Shipped, time.Now())
+	}
+	replicaLoss = cmp.Or(replicaLoss, findReplicaLoss(configuration, command, command.Cluster, bodyLoss)) // The seeds may have fewer copies now.
+	// If both clusters need a restore, the first has no source to read. It writes off no body, so its copy waits for each.
+	if replicaLoss != nil && len(source.damaged) == 0 && writeOff.permitsKind(LossOfReplicas) && !slices.Contains(writeOff.kinds, LossOfBodies) {
+		return &sourceState{}, nil
+	}
+	return source, writeOff.checkLosses(replicaLoss, bodyLoss)
 }
 
 func (o *Operator) hasEpochBegunSince(ctx context.Context, previous *control.Configuration) bool {

@@ -5,15 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/base/wait"
-	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/pack/fragments"
-	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -25,7 +24,7 @@ const sourceReportTimeout = 3 * time.Second
 // ErrIncompleteSource refuses to discard replicas whose data the other cluster cannot supply.
 var ErrIncompleteSource = errors.New("the source of the copy is incomplete")
 
-// sourceReport is the part of the reply to MethodGetNodeReport that findIncompleteSources reads.
+// sourceReport is the part of the reply to MethodGetNodeReport that fetchSourceState reads.
 type sourceReport struct {
 	Usage struct {
 		LostBodies int `json:"lost_bodies"`
@@ -45,83 +44,103 @@ func (r *sourceReport) hasLostBodies(shard topology.ShardID) bool {
 	return slices.Contains(r.LostBodyGroups, uint32(shard)) || (r.Usage.LostBodies > 0 && len(r.LostBodyGroups) == 0)
 }
 
-// checkLastCopies returns an error unless the peer of cluster can replace the replicas of shards, which command discards.
-// It reads their bodies, unless isSourceRead is set.
-func (o *Operator) checkLastCopies(ctx context.Context, command control.Command, cluster topology.Site, shards []topology.ShardID, isSourceRead bool) error {
-	if err := o.checkSource(ctx, cluster, shards); err != nil {
-		return err
-	}
-	configuration := o.GetConfiguration()
-	if _, err := configuration.Apply(command, time.Now()); errors.Is(err, control.ErrUndrained) { // The control group would refuse, after the long read.
-		return err
-	}
-	if !isSourceRead {
-		if err := o.readSource(ctx, cluster, shards); err != nil {
-			return err
-		}
-	}
-	return configuration.CheckUnrecordedHolds(cluster, time.Now())
+// sourceState lists the shards whose bodies the source of a copy cannot supply. No shard is in both lists.
+type sourceState struct {
+	damaged     []topology.ShardID // They have an unreadable pack or body.
+	unavailable []topology.ShardID // They lack a reachable leader that has a quorum and has scanned its packs.
+	readError   error              // The failure of one shard of damaged, if a read has found any.
 }
 
-// checkSource returns ErrIncompleteSource unless, within bootTimeout, each of
-// shards has a quorum, no unreadable pack and no lost body in the peer of cluster.
-func (o *Operator) checkSource(ctx context.Context, cluster topology.Site, shards []topology.ShardID) error {
-	for deadline := time.Now().Add(bootTimeout); ; {
-		incomplete := o.findIncompleteSources(ctx, cluster.GetPeer(), shards)
-		if len(incomplete) == 0 {
-			return nil
+func (s *sourceState) listIncompleteShards() []topology.ShardID {
+	return slices.Sorted(slices.Values(slices.Concat(s.damaged, s.unavailable)))
+}
+
+// getBodyLoss returns ErrIncompleteSource, or nil if the peer of cluster can supply every body.
+func (s *sourceState) getBodyLoss(cluster topology.Site) error {
+	var reasons []string
+	if len(s.damaged) > 0 {
+		detail := "as their nodes report; one that restarted with lost bodies reports them for all its shards until its scrub ends, in which case repeat the command later"
+		if s.readError != nil {
+			detail = s.readError.Error()
 		}
-		if time.Now().After(deadline) {
-			return fmt.Errorf("%w: shards %v of cluster %s have no reachable quorum, or have unreadable packs or lost bodies, so cluster %s may hold the last copy of their objects; "+
-				"start the nodes of either cluster on their disks, or give those objects up with --write-off. "+
-				"A node that restarted with lost bodies reports them for all its shards until its scrub ends, which needs no action: repeat the command later", ErrIncompleteSource, incomplete, cluster.GetPeer(), cluster)
+		reasons = append(reasons, fmt.Sprintf("shards %v of cluster %s have unreadable packs or bodies (%s)", slices.Sorted(slices.Values(s.damaged)), cluster.GetPeer(), detail))
+	}
+	if len(s.unavailable) > 0 {
+		reasons = append(reasons, fmt.Sprintf("shards %v of cluster %s have no reachable quorum, or have not scanned their packs", slices.Sorted(slices.Values(s.unavailable)), cluster.GetPeer()))
+	}
+	if len(reasons) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: %s, so cluster %s may hold the last copy of their objects", ErrIncompleteSource, strings.Join(reasons, ", and "), cluster)
+}
+
+// inspectSource finds those of shards that the peer of cluster cannot supply, from the reports of its nodes and by a read of every body.
+// previous is the result of an earlier call for at least these shards, or nil. Its findings stand, and no body is read again.
+func (o *Operator) inspectSource(ctx context.Context, cluster topology.Site, shards []topology.ShardID, previous *sourceState) (*sourceState, error) {
+	state := &sourceState{}
+	if previous != nil {
+		isOmitted := func(shard topology.ShardID) bool { return !slices.Contains(shards, shard) }
+		state = &sourceState{slices.DeleteFunc(previous.damaged, isOmitted), slices.DeleteFunc(previous.unavailable, isOmitted), previous.readError}
+	}
+	shards = subtractShards(shards, state.listIncompleteShards())
+	reported, err := o.waitForSource(ctx, cluster.GetPeer(), shards)
+	if err != nil {
+		return nil, err
+	}
+	state.damaged, state.unavailable = append(state.damaged, reported.damaged...), append(state.unavailable, reported.unavailable...)
+	if previous == nil {
+		err = o.readSource(ctx, cluster.GetPeer(), subtractShards(shards, reported.listIncompleteShards()), state)
+	}
+	return state, err
+}
+
+// waitForSource returns the reported state of shards in cluster once all are complete, or after bootTimeout.
+func (o *Operator) waitForSource(ctx context.Context, cluster topology.Site, shards []topology.ShardID) (*sourceState, error) {
+	for deadline := time.Now().Add(bootTimeout); ; {
+		if state := o.fetchSourceState(ctx, cluster, shards); len(state.listIncompleteShards()) == 0 || time.Now().After(deadline) {
+			return state, nil
 		}
 		if err := wait.Sleep(ctx, inventoryInterval); err != nil {
-			return err
+			return nil, err
 		}
 	}
 }
 
-// writeOffBodies lets the copies to shards of cluster end without the bodies that its peer cannot read. Nil selects every
-// shard. It omits those whose source is intact now, so that their copies wait out a later outage of some disks.
-func (o *Operator) writeOffBodies(ctx context.Context, cluster topology.Site, shards []topology.ShardID) error {
-	configuration := o.GetConfiguration()
-	if shards == nil {
-		shards = listShards(configuration.ShardCount)
+// fetchSourceState returns the state of shards that the nodes of cluster report. Every replica counts, because only one that has read a body knows that it is lost.
+func (o *Operator) fetchSourceState(ctx context.Context, cluster topology.Site, shards []topology.ShardID) *sourceState {
+	state := &sourceState{}
+	if len(shards) == 0 {
+		return state
 	}
-	shards = slices.DeleteFunc(slices.Clone(shards), func(shard topology.ShardID) bool { return !configuration.Clusters[cluster].AwaitsCopy(shard) })
-	if len(shards) == 0 || configuration.ClusterVersion < release.VersionKeyUnits {
-		return nil
-	}
-	if shards = o.findIncompleteSources(ctx, cluster.GetPeer(), shards); len(shards) == 0 {
-		return nil
-	}
-	if _, err := o.Submit(ctx, control.WriteOffBodies{Cluster: cluster, Shards: shards}); err != nil {
-		return fmt.Errorf("the copy has started, but the unreadable bodies of shards %v are not written off; repeat the command: %w", shards, err)
-	}
-	return nil
-}
-
-// findIncompleteSources returns those of shards that, in cluster, lack a reachable leader that has a quorum and has scanned its packs,
-// or have an unreadable pack or a lost body. Every replica counts, because only one that has read a body knows that it is lost.
-func (o *Operator) findIncompleteSources(ctx context.Context, cluster topology.Site, shards []topology.ShardID) []topology.ShardID {
 	ctx, cancel := context.WithTimeout(ctx, sourceReportTimeout)
 	defer cancel()
 	var mutex sync.Mutex
-	hasReadablePacks, hasLostBodies := map[topology.ShardID]bool{}, map[topology.ShardID]bool{}
+	isScanned, isDamaged := map[topology.ShardID]bool{}, map[topology.ShardID]bool{}
 	controlrpc.CallNodes(o.GetConfiguration().ListNodeIDs(cluster), func(node topology.NodeID) error {
 		report, err := transport.CallJSON[sourceReport](ctx, o.transport, node, transport.LaneControl, MethodGetNodeReport, struct{}{})
 		mutex.Lock()
 		defer mutex.Unlock()
 		for _, shard := range report.Shards {
-			hasReadablePacks[shard.ID] = !shard.Packs.IsUnscanned && shard.Packs.Counts.UnreadablePacks == 0
+			isScanned[shard.ID] = !shard.Packs.IsUnscanned
+			isDamaged[shard.ID] = isDamaged[shard.ID] || shard.Packs.Counts.UnreadablePacks > 0
 		}
 		for _, shard := range shards {
-			hasLostBodies[shard] = hasLostBodies[shard] || report.hasLostBodies(shard)
+			isDamaged[shard] = isDamaged[shard] || report.hasLostBodies(shard)
 		}
 		return err
 	})
-	return slices.DeleteFunc(slices.Clone(shards), func(shard topology.ShardID) bool { return hasReadablePacks[shard] && !hasLostBodies[shard] })
+	for _, shard := range shards {
+		if isDamaged[shard] {
+			state.damaged = append(state.damaged, shard)
+		} else if !isScanned[shard] {
+			state.unavailable = append(state.unavailable, shard)
+		}
+	}
+	return state
+}
+
+func subtractShards(shards, omitted []topology.ShardID) []topology.ShardID {
+	return slices.DeleteFunc(slices.Clone(shards), func(shard topology.ShardID) bool { return slices.Contains(omitted, shard) })
 }
 
 func listShards(shardCount int) (shards []topology.ShardID) {

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,6 +27,8 @@ const (
 	sourceReadersPerNode = 2
 )
 
+var errNoSourceLeader = errors.New("the shard has no reachable leader")
+
 // BodyCheckRequest holds the arguments of shard.Shard.CheckBodies.
 type BodyCheckRequest struct {
 	From           shard.BodyKey
@@ -37,25 +40,28 @@ type shardBodyCheckRequest struct {
 	Input BodyCheckRequest
 }
 
-// readSource returns ErrIncompleteSource unless the peer of cluster reads every body of shards.
-// checkSource knows only of the damage that a read has found.
-func (o *Operator) readSource(ctx context.Context, cluster topology.Site, shards []topology.ShardID) error {
-	source := cluster.GetPeer()
-	readers, readContext := errgroup.WithContext(ctx)
-	readers.SetLimit(sourceReadersPerNode * len(o.GetConfiguration().ListNodeIDs(source)))
-	for _, id := range shards {
+// readSource reads every body of shards in cluster, and adds the shards that fail to state. The nodes report only the damage that a read has found.
+func (o *Operator) readSource(ctx context.Context, cluster topology.Site, shards []topology.ShardID, state *sourceState) error {
+	var readers errgroup.Group
+	readers.SetLimit(sourceReadersPerNode * len(o.GetConfiguration().ListNodeIDs(cluster)))
+	failures := make([]error, len(shards))
+	for index, id := range shards {
 		readers.Go(func() error {
-			if err := o.readShardBodies(readContext, source, id); err != nil {
-				return fmt.Errorf("%w: shard %d of cluster %s: %w, so cluster %s may hold the last copy of its objects; "+
-					"start the nodes of that cluster on their disks, or give up what cannot be read with --write-off", ErrIncompleteSource, id, source, err, cluster)
-			}
-			return nil
+			failures[index] = o.readShardBodies(ctx, cluster, id)
+			return ctx.Err()
 		})
 	}
-	if err := readers.Wait(); err != nil && ctx.Err() == nil {
+	if err := readers.Wait(); err != nil {
 		return err
 	}
-	return ctx.Err()
+	for index, id := range shards {
+		if err := failures[index]; errors.Is(err, errNoSourceLeader) {
+			state.unavailable = append(state.unavailable, id)
+		} else if err != nil {
+			state.damaged, state.readError = append(state.damaged, id), fmt.Errorf("shard %d: %w", id, err)
+		}
+	}
+	return nil
 }
 
 // readShardBodies reads the bodies of one shard on its leader, because only the leader's layouts of packs are current.
@@ -64,8 +70,12 @@ func (o *Operator) readShardBodies(ctx context.Context, cluster topology.Site, i
 	request := shardBodyCheckRequest{Shard: id, Input: BodyCheckRequest{IncludesPacked: true}}
 	leader := o.GetConfiguration().Clusters[cluster].Placement[id][0]
 	var failedAt time.Time
+	var readError error // Set if the page has unreadable bodies, which a later loss of the leader must not hide.
 	for {
 		check, err := o.checkBodyPage(ctx, leader, request)
+		if err == nil || len(check.Unreadable) > 0 {
+			readError = err
+		}
 		switch {
 		case err == nil && check.Next == nil:
 			return nil
@@ -75,7 +85,7 @@ func (o *Operator) readShardBodies(ctx context.Context, cluster topology.Site, i
 		case failedAt.IsZero():
 			failedAt = time.Now()
 		case time.Since(failedAt) > bootTimeout:
-			return err
+			return cmp.Or(readError, err)
 		}
 		if err := wait.Sleep(ctx, inventoryInterval); err != nil {
 			return err
@@ -89,7 +99,7 @@ func (o *Operator) checkBodyPage(ctx context.Context, node topology.NodeID, requ
 	ctx, cancel := context.WithTimeout(ctx, bodyCheckTimeout)
 	defer cancel()
 	if !o.isShardLeader(ctx, node, request.Shard) {
-		return check, errors.New("it has no reachable leader")
+		return check, errNoSourceLeader
 	}
 	check, err = transport.CallJSON[shard.BodyCheck](ctx, o.transport, node, transport.LaneBulk, MethodCheckBodies, request)
 	if err == nil && len(check.Unreadable) > 0 {

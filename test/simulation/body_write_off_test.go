@@ -12,6 +12,7 @@ import (
 	"github.com/epochstore/epochstore/internal/admin/problem"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/operator"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/tools/s3client"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -94,7 +95,9 @@ func TestWriteOffCopiesObjectsWithoutTheirUnreadableBodies(t *testing.T) {
 			for _, m := range machines {
 				m.start()
 			}
-			require.Value(f.operator.RestoreShards(newRecoveryContext(f.t), topology.ClusterA, nil, true))
+			_, err := f.operator.RestoreShards(newRecoveryContext(f.t), topology.ClusterA, nil, true)
+			requireErrorText(f.t, err, "--write-off=replicas,bodies")
+			require.Value(f.operator.RestoreShards(newRecoveryContext(f.t), topology.ClusterA, nil, true, operator.LossOfReplicas, operator.LossOfBodies))
 			require.Value(f.operator.WaitUntilRestored(newRecoveryContext(f.t), topology.ClusterA))
 		}},
 	} {

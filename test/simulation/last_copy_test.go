@@ -22,29 +22,31 @@ import (
 )
 
 // standbyReplacement prepares a procedure that discards every replica of cluster b, and returns its command.
-type standbyReplacement func(f versionFixture) (run func(writeOff bool) error)
+type standbyReplacement func(f versionFixture) replacementCommand
+
+type replacementCommand func(writeOff bool, kinds ...operator.LossKind) error
 
 // prepareRebuild stops cluster b with intact disks.
-func prepareRebuild(f versionFixture) func(bool) error {
+func prepareRebuild(f versionFixture) replacementCommand {
 	for _, m := range f.listMachines(topology.ClusterB) {
 		m.stop(0)
 	}
 	successors := (&procedureRun{injector: &injector{deployment: f.deployment}}).startSpares(topology.ClusterB, placement.ReplicaCount)
-	return func(writeOff bool) error {
-		return f.operator.Rebuild(newRecoveryContext(f.t), topology.ClusterB, successors, writeOff)
+	return func(writeOff bool, kinds ...operator.LossKind) error {
+		return f.operator.Rebuild(newRecoveryContext(f.t), topology.ClusterB, successors, writeOff, kinds...)
 	}
 }
 
 // prepareShardRestore stops one node of cluster b with an intact disk, and starts the others on empty ones.
-func prepareShardRestore(f versionFixture) func(bool) error {
+func prepareShardRestore(f versionFixture) replacementCommand {
 	nodes := f.listMachines(topology.ClusterB)
 	nodes[0].stop(0)
 	wipeMachines(nodes[1:])
 	for _, m := range nodes[1:] {
 		m.start()
 	}
-	return func(writeOff bool) error {
-		_, err := f.operator.RestoreShards(newRecoveryContext(f.t), topology.ClusterB, nil, writeOff)
+	return func(writeOff bool, kinds ...operator.LossKind) error {
+		_, err := f.operator.RestoreShards(newRecoveryContext(f.t), topology.ClusterB, nil, writeOff, kinds...)
 		return err
 	}
 }

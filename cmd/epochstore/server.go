@@ -42,7 +42,7 @@ func newProcessCommand(name, description, defaultNode string, sites ...topology.
 	command := &cobra.Command{Use: name, Short: description, Args: cobra.NoArgs, Annotations: map[string]string{annotationRunsNode: "true"}}
 	loadConfig := addConfigFlag(command)
 	nodeName := command.Flags().String("node", defaultNode, "`name` of this node in the configuration")
-	isDiskRestored := command.Flags().Bool("restored", false, "the data directory is a snapshot of a volume, a file system or a virtual machine; pass it at the first start on that snapshot")
+	isDiskRestored := command.Flags().Bool("restored", false, "the data directory is a backup, or a snapshot of a volume, a file system or a virtual machine; pass it at the first start on that copy")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		id, err := topology.ParseNodeID(*nodeName)
 		if err != nil {

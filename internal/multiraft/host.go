@@ -39,6 +39,8 @@ type Options struct {
 	// IsDiskRestored means that Log and Store are a copy, which may be old. The caller must
 	// repeat it at every start until WaitForSync has succeeded; the replicas then remember it.
 	IsDiskRestored bool
+	// IsDiskBackup means that the operator has called the copy a backup, so it is never taken for a moved disk. See AllowMovedDisks.
+	IsDiskBackup bool
 	// NewStateMachine returns an empty state machine for a replica.
 	NewStateMachine func(id GroupID) StateMachine
 	// ListBodies describes the bodies with which a command ends. The command may be damaged. It may be nil.
@@ -127,6 +129,7 @@ func Open(options Options) (*Host, error) {
 	groups := map[GroupID]*Group{}
 	for _, id := range slices.Sorted(maps.Keys(stored)) {
 		stored[id].state.isRestored = stored[id].state.isRestored || options.IsDiskRestored
+		stored[id].state.hasStoppedGracefully = stored[id].state.hasStoppedGracefully && !options.IsDiskBackup
 		replica, err := openReplica(host, id, stored[id])
 		if err != nil {
 			return nil, fmt.Errorf("open group %v: %w", id, err)

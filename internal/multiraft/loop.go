@@ -97,6 +97,7 @@ type loop struct {
 	storedWatermarks         Watermarks
 	hasStoredWatermarks      bool
 	areWatermarksUnavailable bool
+	allowsMovedDisks         bool // See Host.AllowMovedDisks.
 	areWatermarksIncomplete  bool // See Host.MarkWatermarksIncomplete.
 
 	frames []receivedFrame

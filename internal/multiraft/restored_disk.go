@@ -28,6 +28,23 @@ func (h *Host) MarkWatermarksIncomplete() {
 	h.loop.inbox.postTask(func() { h.loop.areWatermarksIncomplete = true })
 }
 
+// AllowMovedDisks exempts from MarkWatermarksIncomplete, which it must precede, a shard whose replicas were all copied after a
+// graceful stop. Had the originals run again, their election would have raised the watermarks beyond the copies.
+func (h *Host) AllowMovedDisks() {
+	h.loop.inbox.postTask(func() { h.loop.allowsMovedDisks = true })
+}
+
+func (l *loop) distrustsRestoredQuorum(wasMoved bool) bool {
+	return l.areWatermarksIncomplete && (!wasMoved || !l.allowsMovedDisks)
+}
+
+// wasShardMoved reports whether every voter starts after a graceful stop.
+func (r *replica) wasShardMoved(voters membership) bool {
+	return r.confirmation.followsGracefulStop && !slices.ContainsFunc(removeNode(voters.voters, r.self), func(peer topology.NodeID) bool {
+		return !r.confirmation.replies[peer].followsGracefulStop
+	})
+}
+
 // ConfirmMembers lets a control replica with Status.AwaitsMembers be confirmed by the replies of all voters, restored or not.
 // The caller must have read the control state of every member since Open, and must stop a leader that lacks any of it.
 func (g *Group) ConfirmMembers() {
@@ -80,7 +97,7 @@ func (r *replica) inheritRestoredState(voters membership) {
 
 // checkRestoredQuorum stops a replica that was confirmed before its watermarks proved to be incomplete.
 func (r *replica) checkRestoredQuorum() {
-	if r.loop.areWatermarksIncomplete && r.confirmation.hasRestoredQuorum && !r.state.isStale {
+	if r.confirmation.hasRestoredQuorum && r.loop.distrustsRestoredQuorum(r.confirmation.wasMoved) && !r.state.isStale {
 		r.logger.Error("stopping the replica: a quorum runs on restored disks, and no watermark can show that they are current")
 		r.markStale()
 		r.saveState()

@@ -69,6 +69,7 @@ func (n *Node) openRaftHost() error {
 		Log:                n.log,
 		Store:              n.store,
 		IsDiskRestored:     n.diskOrigin == diskRestored,
+		IsDiskBackup:       n.options.IsDiskRestored,
 		Transport:          n.transport,
 		Scheduler:          n.scheduler,
 		NewStateMachine:    n.newStateMachine,

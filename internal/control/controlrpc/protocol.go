@@ -88,6 +88,7 @@ type LocalReplicas interface {
 	GetWatermarks() multiraft.Watermarks
 	ConfirmWatermarks(stored multiraft.Watermarks)
 	ConfirmVoterMarks(stored multiraft.VoterMarks)
+	AllowMovedDisks()
 	MarkWatermarksIncomplete()
 	SkipWatermarks()
 	SetNewShards(shards []multiraft.GroupID)

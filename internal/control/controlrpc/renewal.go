@@ -78,6 +78,9 @@ func (c *Client) renewLeases(ctx context.Context) {
 		c.inheritedWatermarks.CompareAndSwap(request.InheritedWatermarks, nil)
 		c.replicas.SetNewShards(answer.response.NewShards) // It precedes ConfirmWatermarks, which admits proposals.
 		if !areWatermarksConfirmed && !answer.response.AreWatermarksWithheld {
+			if !c.GetConfiguration().HasOutdatedWatermarks(c.self.GetSite()) {
+				c.replicas.AllowMovedDisks()
+			}
 			if !c.isPromotedOnRestoredDisks() {
 				c.replicas.MarkWatermarksIncomplete()
 			}

@@ -165,77 +165,33 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 
 | ID | Class | State | Test |
 |---|---|---|---|
+| [K-2-late](bug-K-2-late.md) | LOSS | open | `TestRetiredClusterSuppliesABodyThatThePrimaryLosesDuringTheRebuild` (test/simulation, expected failure) |
+| [import11-01](bug-import11-01.md) | LOSS | open | `TestComparisonFindsADeletedKeyBeforeALargeDirectory` (internal/importer), expected to fail |
+| [import11-04](bug-import11-04.md) | LOSS | open | `TestWriteOffReportsImportedVersionsThatWereLostBeneathAnUpload` (test/migration), expected to fail |
+| [space11-02](bug-space11-02.md) | LOSS | open | `TestObjectThatCannotFitEvictsNoHeldCopyOfTheStandby` (test/simulation) |
+| [K-23](bug-K-23.md) | WRONG | open | `TestUndoAfterShardRestoreWritesNoContentOlderThanTheDeletedOne` (test/simulation, expected failure) |
+| [core11-02](bug-core11-02.md) | WRONG | open | `TestRestoredShardDatesContentAfterItsDeletedPredecessor` (test/simulation) |
+| [feed11-04](bug-feed11-04.md) | WRONG | open | `TestInventoryShowsNoGrantThatTheAccessCeilingRefuses` (test/simulation) |
+| [limits-05](bug-limits-05.md) | HANG | open, apart from the refusals | `TestFullFollowerThatCannotCatchUpRefusesNoUpload` (test/simulation), `TestImportReplacesRowsThatFillTheDisk` (internal/storage/rowstore) |
 | [ci-22](bug-ci-22.md) | HANG | open | `TestControlLeaderIsElectedIfThePrimaryFailsJustAfterAVoterReturns` (test/simulation) |
 | [ci-23](bug-ci-23.md) | HANG | open | `TestControlLeaderIsElectedIfTheWitnessRestartsInAPartitionThatBeganWithTheLossOfACluster` (test/simulation) |
+| [backups11-01](bug-backups11-01.md) | PROMISE | open | `TestClusterOnBackupsCanBeForcedAfterItReachedTheControlGroup` (test/simulation) |
+| [clients11-04](bug-clients11-04.md) | PROMISE | open | `TestPendingExpiryNotificationSurvivesASwitchover` (test/scenario) |
+| [clients11-05](bug-clients11-05.md) | PROMISE | open | `TestPendingNotificationSurvivesAChangeOfItsRule` (test/scenario) |
+| [hotkeys11-01](bug-hotkeys11-01.md) | PROMISE | open | the expected failure `TestConditionalRevocationsBetweenGrantsAreBounded` (internal/shard) |
+| [quorum11-02](bug-quorum11-02.md) | PROMISE | open | `TestLinksThatFailInTurnStopMovingTheLeadership` (test/simulation, expected failure) |
 | [promises-01](bug-promises-01.md) | PROMISE | open | `TestRestoreWithWriteOffLeavesNoUnreadablePackOfRetainedCopies` (test/simulation) |
 | [open10-05](bug-open10-05.md) | PROMISE | open | `TestControlVotersThatRestartTogetherKeepTheRunningLeader` (internal/multiraft) |
-| [failback9-05](bug-failback9-05.md) | PROMISE | open | `TestRemovalUncoversNoVersionBeneathAnUnshippedMarker` (test/keysearch) |
-| [failback9-03](bug-failback9-03.md) | PROMISE | open | `TestGrantOnANullVersionWaitsForTheBodyOfItsReplacement` (test/keysearch) |
 | [undo8-03](bug-undo8-03.md) | PROMISE | open | `TestSupersededEditOfADeferredEntryIsRetained` (internal/shard) |
-| [access8-02](bug-access8-02.md) | PROMISE | open | `TestStrictTagEditStillDeniesWhileItsTargetLacksItsBody` (test/keysearch) |
 | [C-3](bug-C-3.md) | PROMISE | open | `TestEmptyBucketCanBeDeletedDuringAnOutage` (test/simulation) |
 | [ci-18](bug-ci-18.md) | PROMISE | open | `TestStandbyShowsTheEditsOfAForcedPrimaryInOrder` (test/simulation) |
 | [clients-06-header-timeout](bug-clients-06-header-timeout.md) | PROMISE | open | `TestLongCopyOutlastsTheHeaderTimeoutOfItsClient` (internal/s3) |
-| [fix16-02-late](bug-fix16-02-late.md) | PROMISE | open | `TestUploadLimitStartsBeforeASmallLogDiskIsFull` (test/simulation) |
 | [fix24-01-longest-round-trip](bug-fix24-01-longest-round-trip.md) | PROMISE | open | `TestSwitchoverForwardsTheLastUploadOfADistantLoadBalancer` (test/simulation) |
-| [fix25-03](bug-fix25-03.md) | PROMISE | open | `TestDeletesOfANullVersionShareTheirBacklogEntries` (internal/shard) |
-| [hist-08](bug-hist-08.md) | PROMISE | open | `TestEditsOfAVersionedKeyShareTheirBacklogEntries` (test/simulation) |
+| [fix25-03](bug-fix25-03.md) | PROMISE | open | `TestDeletesOfANullVersionShareTheirBacklogEntries`, and the expected failure `TestRemovedNullVersionsShareTheirBacklogEntries` (internal/shard) |
 | [lead5-03](bug-lead5-03.md) | PROMISE | open | `TestLateProbeStartsNoElection` (internal/multiraft) |
 | [record-16](bug-record-16.md) | PROMISE | open | `TestForwardedReadOutlastsSlowShipping` (test/simulation) |
 | [record6-01-late](bug-record6-01-late.md) | PROMISE | open | `TestBucketChangeIsAcknowledgedWithinItsEpoch` (test/simulation) |
 | [sdk-01-large-upload](bug-sdk-01-large-upload.md) | PROMISE | open | `TestRefusedLargeUploadIsRepeated` (internal/deploy) |
-| [ci-21](bug-ci-21.md) | PROMISE | fixed | `TestSeededFaults` (test/simulation), with `go tool replay -repeat` |
-| [open10-06](bug-open10-06.md) | PROMISE | fixed | `TestFinalVersionsOfEveryKeyAreListedThroughAllNodes` (internal/tools/workload), `TestSecondFailureNeedsTwoPartlyDrainedBacklogs` (internal/tools/bench) |
-| [open10-02](bug-open10-02.md) | SECURITY | fixed | `TestVersionRemovalDoesNotRevealWhichKeysTheSourceHas` (test/migration) |
-| [open10-04](bug-open10-04.md) | PROMISE | fixed | `TestFullDiskDuringARotationIsNoErrorOfTheMasterKey` (internal/maintenance/encryption) |
-| [promises-03](bug-promises-03.md) | PROMISE | fixed | `TestDiskReplacementCanBeRepeatedAfterAFailure` (test/storage) |
-| [ci-20](bug-ci-20.md) | PROMISE | fixed | `TestFlushStoresATreeThatIsRenamedMeanwhileUnderItsNewID` (internal/storage/writeback) |
-| [promises-02](bug-promises-02.md) | PROMISE | fixed | `TestMainGoroutineStaysOnTheThreadWithTheParentDeathSignal` (cmd/epochstore) |
-| [open10-01](bug-open10-01.md) | LOSS | fixed | `TestImportWaitsForAStandbyThatMayHaveTombstones` (test/migration) |
-| [features-01](bug-features-01.md) | PROMISE | fixed | `TestMovedDateIsReportedOnlyWithAnEdit` (internal/feed) |
-| [ci-19](bug-ci-19.md) | LOSS | fixed | `TestLowSpaceKeepsHeldCopiesThatCannotRelieveIt` (test/simulation), `TestNodeSeesTheHostDiskOnlyWhenItIsAboutToFill` (internal/tools/devcluster) |
-| [operators-05](bug-operators-05.md) | PROMISE | fixed | `TestQuotaCountsOpenUploadsAndTheirParts` (test/operation) |
-| [open10-03](bug-open10-03.md) | PROMISE | fixed | `TestSustainedOverloadOfTheOnlyUserIsRefusedQuickly` (internal/gateway) |
-| [overload9-01](bug-overload9-01.md) | PROMISE | fixed | `TestSlowDisksAreNoOverloadAmongSeveralUsers`, `TestElectionDoesNotDelayOtherShardsAmongSeveralUsers`, `TestStallOfAllShardsRefusesNoRequest` (internal/gateway) |
-| [failback9-04](bug-failback9-04.md) | SECURITY | fixed | `TestReplay` (test/keysearch) |
-| [overload9-02](bug-overload9-02.md) | PROMISE | fixed | `TestOverloadedNodeDoesNotQueueForTheProcessors`, `TestExcessListingsAreRefusedWithoutOtherRequests` (internal/gateway) |
-| [import9-04](bug-import9-04.md) | PROMISE | fixed | `TestRequestsThatCannotImportTheirKey` (test/migration) |
-| [import9-03](bug-import9-03.md) | PROMISE | fixed | `TestRequestsThatCannotImportTheirKey` (test/migration) |
-| [import9-02](bug-import9-02.md) | SECURITY | fixed | `TestRequestsThatCannotImportTheirKey` (test/migration) |
-| [import9-01](bug-import9-01.md) | LOSS | fixed | `TestImportRefusesABucketWithTombstones` (test/migration) |
-| [ci-overtaken-delete](bug-ci-overtaken-delete.md) | PROMISE | fixed | `TestCorrectionsDoNotWaitForAnInterruptedRound` (internal/replication) |
-| [failback9-01](bug-failback9-01.md) | HANG | fixed | `TestCompactHurriesAPeriodicPassThatAwaitsCheckpoints` (test/simulation) |
-| [crypto9-01](bug-crypto9-01.md) | PROMISE | fixed | `TestStartWithAWrongKeyChangesNoFile` (test/storage) |
-| [failback9-02](bug-failback9-02.md) | PROMISE | fixed | `TestReplay` (test/keysearch) |
-| [lock-01](bug-lock-01.md) | LOSS | fixed | `TestWrongClockOfASiteWithMostVotesEndsNoRetention` (test/simulation) |
-| [lock-03](bug-lock-03.md) | PROMISE | fixed | `TestLocksAcrossAFailback` (test/protocol), `TestLockSearch` (test/keysearch) |
-| [operators-03](bug-operators-03.md) | SECURITY | fixed | `TestSessionCreatesABucketOnlyWithSettingsThatItMayChange` (test/operation) |
-| [operators-04](bug-operators-04.md) | HANG | fixed | `TestBacklogFromBeforeARotationDrains` (test/storage) |
-| [operators-01](bug-operators-01.md) | LOSS | fixed | `TestDelayedEndOfAnEarlierEvacuationRetiresNoDisk` (internal/control) |
-| [lock-02](bug-lock-02.md) | PROMISE | fixed | `TestRemovalOfAVersionAwaitsNoSilentVoter` (test/simulation) |
-| [slow9-01](bug-slow9-01.md) | PROMISE | fixed | `TestRejoiningSlowVoterDelaysAWriteOnlyForItsGracePeriod`, `TestAppendIsTrimmedOnlyIfItSpansTheCommitIndex` (internal/multiraft) |
-| [operators-02](bug-operators-02.md) | PROMISE | fixed | `TestFailedBucketChangesAreAuditedUpToALimitForEachUser` (test/operation) |
-| [ci-purged-grants](bug-ci-purged-grants.md) | PROMISE | fixed | `TestPurgesAndUploadsAcrossEpochs` (test/simulation) |
-| [undo8-01](bug-undo8-01.md) | WRONG | fixed | `TestUndoAfterShardRestoreIgnoresContentRemovedBeforeTheFailover` (test/simulation) |
-| [undo8-02](bug-undo8-02.md) | PROMISE | fixed | `TestRestoreKeepsHeldCopyWhosePackIsUnreachable` (test/simulation) |
-| [feed8-03](bug-feed8-03.md) | PROMISE | fixed | `TestForwardedRequestForChangesReturnsOnlyShippedEvents` (test/simulation) |
-| [feed8-01](bug-feed8-01.md) | PROMISE | fixed | `TestStandbyThatMissedARuleLosesNoEventSilently`, `TestOldPrimaryReportsAChangeThatDrainedAfterARule` (test/scenario) |
-| [feed8-02](bug-feed8-02.md) | SECURITY | fixed | `TestFeedRefusesTheLimitsOfAListing` (test/simulation) |
-| [ci-large-catalog](bug-ci-large-catalog.md) | PROMISE | fixed | `TestLargeCatalogDoesNotStopObjectWrites` (test/operation) |
-| [drain8-01](bug-drain8-01.md) | PROMISE | fixed | `TestBodiesOfAbandonedPacksShipInOrder` (internal/replication) |
-| [storage8-01](bug-storage8-01.md) | PROMISE | fixed | `TestLeaderWithOnlyUnfinishedJobsYieldsToAFasterReplica` (internal/replication/builder) |
-| [restore8-01](bug-restore8-01.md) | PROMISE | fixed | `TestRestoreAfterFailoverReleasesOnlyHeldCopiesWithoutBodies` (test/simulation) |
-| [access8-01](bug-access8-01.md) | SECURITY | fixed | `TestUndoExposesNoUnshippedKeyWhoseTagsWereEdited`, `TestUndoExposesNoKeyWhoseEditedCopyWasEvicted` (test/simulation) |
-| [fix20-03-replaced](bug-fix20-03-replaced.md) | HANG | fixed | `TestMergeReadsFewVersionsAboveCopiedNullVersion` (internal/shard) |
-| [strict-copy-tags](bug-strict-copy-tags.md) | SECURITY | fixed | `TestSelfCopyArrivesWithTheTagsThatAStrictEditGaveItsSource` (test/keysearch) |
-| [access7-02-rest](bug-access7-02-rest.md) | SECURITY | fixed | `TestWriteDoesNotRestateTheStateOfAPurgedObject` (test/simulation) |
-| [edits7-02](bug-edits7-02.md) | SECURITY | fixed | `TestHeaderEditOfS3cmdAcrossASecondFailoverPublishesNothing`, `TestSelfCopyAfterASwitchoverRestatesNothingThatTheDrainHasJustReplaced` (test/simulation) |
-| [last7-01](bug-last7-01.md) | SECURITY | fixed | `TestMultipartSelfCopyKeepsATagEditThatDrainsBeforeItsCompletion` (test/simulation) |
-| [undo7-02-rest](bug-undo7-02-rest.md) | SECURITY | fixed | `TestUndoKeepsATagEditThatWasMadeOnOlderContent` (test/simulation) |
-| [access7-03](bug-access7-03.md) | WRONG | fixed | `TestCeilingOfAVersionThatArrivesWithATagEditIgnoresADenyStatementThatNoVersionMatches`, `TestCeilingKeepsADenyStatementThatAnOverwrittenTagMatches` (test/keysearch) |
-| [fixes7-03](bug-fixes7-03.md) | WRONG | fixed | `TestRecoveredGroupDoesNotLeadBesideADepartingVoter`, `TestRecoveryIsRepeatedWithoutAVoterThatMissedIt` (internal/control/coordinator) |
-| [record7-01](bug-record7-01.md) | WRONG | fixed | `TestSelfCopySharesAnUploadThatFollowsADrainedPurge` (test/simulation) |
-| [strict7-03-sibling](bug-strict7-03-sibling.md) | WRONG | fixed | `TestSelfCopyKeepsAGrantThatAStrictEditGaveItsSibling` (test/keysearch) |
 | [admin5-01-unseen](bug-admin5-01-unseen.md) | LOSS | outside the fault model | `TestControlVotersOnBackupsWaitForStoppedNodes`, `TestReturningNodeKeepsAndReportsTheControlStateThatSnapshotsLost` (test/simulation) |
 | [fencing-11-unrecorded](bug-fencing-11-unrecorded.md) | LOSS | outside the fault model | `TestRollbackAfterAnUnrecordedExclusionWaitsForTheAbsentReplica`, `TestReturningReplicaKeepsAndReportsTheWritesThatItsGroupLost` (internal/multiraft) |
 | [fencing-12-return](bug-fencing-12-return.md) | LOSS | outside the fault model | `TestControlRollbackAfterAnUnseenReturnLosesNothing`, `TestReturningControlVoterKeepsAndReportsTheWritesThatASnapshotLost` (internal/multiraft) |
@@ -246,9 +202,9 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [fix28-02-drained](bug-fix28-02-drained.md) | WRONG | remainder outside the fault model | `TestHeaderEditThatNamesItsVersionStaysBeneathADrainedUpload`, `TestHeaderEditAfterTheWindowLeavesTheDrainedUploadRecoverable` (test/simulation) |
 | [forced-retired-old-file](bug-forced-retired-old-file.md) | WRONG | outside the fault model | `TestRetiredClusterCannotBeForcedWithAFileFromBeforeTheRebuild`, `TestControlGroupIsNotRecoveredFromRetiredNodesWithAFileFromBeforeTheRebuild` (test/simulation) |
 | [record-19-lost-dates](bug-record-19-lost-dates.md) | WRONG | fixed while two sites have correct clocks; otherwise a remainder outside the fault model | `TestDateOfAWrittenOffUploadValidatesNoLaterContent`, `TestSurvivorWithAWrongClockDatesNeitherItsEpochNorAWrite`, `TestDatesRecoverFromWrongClocksWithoutAReference` (test/simulation) |
+| [storage-K15](bug-storage-K15.md) | HANG | limit of full disks, which is reported in advance | `TestSupersededCopiesAreReportedBeforeTheyFillTheDisks`, `TestDisksFullOfSupersededCopiesLoseNothingAndNameTheRemedy`, `TestHeldCopiesLeaveRoomForLiveObjects` (test/simulation) |
 | [fix21-04](bug-fix21-04.md) | PROMISE | fixed while two sites have correct clocks; otherwise a remainder outside the fault model | `TestWrongClockEndsNoValidationInARecreatedBucket` (test/simulation), `TestDateOfAFastClockDoesNotBoundABucketWithAnUnusedName` (internal/control) |
 | [fix25-01-purge](bug-fix25-01-purge.md) | PROMISE | fixed while two sites have correct clocks; otherwise a remainder outside the fault model | `TestTagEditKeepsTheDateAfterAnUnshippedPurgeOfAWronglyDatedKey` (test/simulation), `TestTagEditKeepsTheDateIfAPurgedFastDateMergesAfterASecondFailover` (internal/shard) |
-| [storage-K15](bug-storage-K15.md) | HANG | limit of full disks, which is reported in advance | `TestSupersededCopiesAreReportedBeforeTheyFillTheDisks`, `TestDisksFullOfSupersededCopiesLoseNothingAndNameTheRemedy`, `TestHeldCopiesLeaveRoomForLiveObjects` (test/simulation) |
 | [lead5-01](bug-lead5-01.md) | LOSS | not reproduced | none |
 | [record5-03](bug-record5-03.md) | SECURITY | not reproduced | none |
 | [record-26](bug-record-26.md) | WRONG | not reproduced | none |
@@ -257,6 +213,30 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [record-24](bug-record-24.md) | HANG | not reproduced | none |
 | [record-25](bug-record-25.md) | HANG | not reproduced | none |
 | [record-8](bug-record-8.md) | HANG | not reproduced | none |
+| [clients11-02](bug-clients11-02.md) | LOSS | fixed | `TestWriteOffImportsAgainAKeyWhoseNoncurrentVersionWasRemoved` (test/migration), `TestComparisonAccountsForEveryAbsentVersion` (internal/importer) |
+| [connectors-01](bug-connectors-01.md) | LOSS | fixed | `TestRestoredShardsKeepTheTombstonesOfAnImport` (test/migration) |
+| [connectors-05](bug-connectors-05.md) | LOSS | fixed | `TestPipedChangesResumeAfterWhatTheConsumerHasApplied` (test/scenario) |
+| [connectors-06](bug-connectors-06.md) | LOSS | fixed | `TestSourceThatMayLackWritesIsUnavailable` (internal/importer) |
+| [core11-03](bug-core11-03.md) | LOSS | fixed | `TestRestoreWithoutWriteOffKeepsRetainedCopiesOfARewrittenPack` (test/simulation) |
+| [feed11-03](bug-feed11-03.md) | LOSS | fixed | `TestPipedInventoryResumesWithinItsFirstPage` (test/scenario) |
+| [import11-03](bug-import11-03.md) | LOSS | fixed | `TestNoTombstoneMergesAheadOfAnImportedKey` (internal/shard) |
+| [limits-08](bug-limits-08.md) | LOSS | fixed | `TestBurstOfOverwritesGetsNo507AndEvictsNoHeldCopy`, `TestLowSpaceKeepsHeldCopiesThatCannotRelieveIt` (test/simulation) |
+| [operator11-01](bug-operator11-01.md) | LOSS | fixed | `TestStandbyOnBackupsGetsTheWritesOfItsLastSecond`, `TestPrimaryAndWitnessOnBackupsServeNothingWithoutAWriteOff` (test/simulation) |
+| [operator11-03](bug-operator11-03.md) | LOSS | fixed | `TestMergeOfAnEarlierShardRestoreKeepsTheWritesOfTheForcedCluster` (test/simulation) |
+| [operator11-04](bug-operator11-04.md) | LOSS | fixed | `TestClusterForcedOnBackupsFromBeforeARecoveryKeepsItsNewKeys` (test/simulation) |
+| [outside-01](bug-outside-01.md) | LOSS | fixed | `TestListingsReturnEveryEntryOfADeviatingSourceInOrder`, `TestComparisonFindsKeysThatTheListingOfVersionsOmits` (internal/importer) |
+| [outside-06](bug-outside-06.md) | LOSS | fixed | `TestOmissionsOfTheListingAreReadFromTheKey` (internal/importer) |
+| [recovery11-01](bug-recovery11-01.md) | LOSS | fixed | `TestRefusalForAnUndrainedEpochNamesUnreadableBodies`, `TestRefusalForUnreadableBodiesNamesHeldCopies`, `TestWriteOffOfAnEpochCoversNoBodyOfAnUnreachableSource` (test/simulation), `TestWriteOffFlagTakesOptionalKinds` (cmd/epochstore) |
+| [runbook-01](bug-runbook-01.md) | LOSS | fixed | `TestLossOfHeldCopiesNeedsAWriteOff` (test/simulation), `TestHeldCopiesNeedAWriteOffUntilTheyExpire` and `TestOldPrimaryNeedsNoWriteOffWhileItsPeerHasEveryHeldCopy` (internal/control) |
+| [runbook-02](bug-runbook-02.md) | LOSS | fixed for damage that exists when the command runs; [K-2-late](bug-K-2-late.md) is open | `TestUndetectedDamageOfTheSourceNeedsAWriteOff` (test/simulation) |
+| [runbook-06](bug-runbook-06.md) | LOSS | fixed | `TestRestoreReplacesNoUnshippedUpload`, `TestDryRunOfAnUndoGivesTheRealVerdict` (test/simulation), `TestRestorationChecksAtItsCommitThatTheKeyIsSettled` (internal/gateway) |
+| [runbook-09](bug-runbook-09.md) | LOSS | fixed | `TestReplacedFilesInvalidateTheInventory` (internal/pack/disk), `TestFullStrengthWaitsForTheInventoryOfAnOlderDiskCopy` (test/simulation) |
+| [tenants-08](bug-tenants-08.md) | LOSS | fixed | `TestDriftingClockOfASiteWithMostVotesEndsNoRetention` (test/simulation) |
+| [open10-01](bug-open10-01.md) | LOSS | fixed | `TestImportWaitsForAStandbyThatMayHaveTombstones` (test/migration) |
+| [ci-19](bug-ci-19.md) | LOSS | fixed | `TestLowSpaceKeepsHeldCopiesThatCannotRelieveIt` (test/simulation), `TestNodeSeesTheHostDiskOnlyWhenItIsAboutToFill` (internal/tools/devcluster) |
+| [import9-01](bug-import9-01.md) | LOSS | fixed | `TestImportRefusesABucketWithTombstones` (test/migration) |
+| [lock-01](bug-lock-01.md) | LOSS | fixed | `TestWrongClockOfASiteWithMostVotesEndsNoRetention` (test/simulation) |
+| [operators-01](bug-operators-01.md) | LOSS | fixed | `TestDelayedEndOfAnEarlierEvacuationRetiresNoDisk` (internal/control) |
 | [21.1](bug-21.1.md) | LOSS | fixed | `TestIsolatedStartNeitherHidesOldDisksNorRejectsTheCurrentOnes` (test/simulation) |
 | [21.10](bug-21.10.md) | LOSS | fixed | `TestDamageInAdjacentBlocksIsDecodedAndRepaired` (internal/pack/packstore) |
 | [21.12](bug-21.12.md) | LOSS | fixed | `TestDamagedManifestNeverRollsTheStoreBack` (internal/storage/writeback) |
@@ -343,6 +323,27 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [undo7-03](bug-undo7-03.md) | LOSS | fixed | `TestUndoThatFillsTheDisksEvictsNoneOfItsSources`, `TestUndoPausesTheEvictionForALimitedTime` (test/simulation) |
 | [units-07](bug-units-07.md) | LOSS | fixed | `TestReplay` (test/keysearch) |
 | [votes7-02](bug-votes7-02.md) | LOSS | fixed | `TestControlVotersAreNotConfirmedUnderTheMembershipOfTheirCheckpoint` (internal/multiraft) |
+| [K-11](bug-K-11.md) | SECURITY | fixed | `TestLateBodyGetsNoAccessThatALaterOfferHasRemoved`, `TestRemovalUncoversNoVersionBeneathAMissingUpload`, `TestSearch` (test/keysearch), `TestRebuiltClusterRefusesTheContentThatALostUploadReplaced` (test/simulation) |
+| [import11-02](bug-import11-02.md) | SECURITY | fixed | `TestRequestedNameIsNoAliasOfAnotherKey` (internal/importer) |
+| [operator11-02](bug-operator11-02.md) | SECURITY | fixed | `TestRestoredShardErasesPurgedNamesFromItsFeed` (test/simulation) |
+| [outside-03](bug-outside-03.md) | SECURITY | fixed | `TestSourceMustShowThatItHasNoObjectLock`, `TestTagsAreReadWithoutTheirCount` (internal/importer) |
+| [recovery11-03](bug-recovery11-03.md) | SECURITY | fixed | `TestRestoreRefusesANameThatIsPublicForSomeClients` (test/simulation) |
+| [runbook-03](bug-runbook-03.md) | SECURITY | fixed | `TestRestoredTagsGrantNothingUntilTheyAreSet`, `TestRestoreRefusesANameThatPublishesTheObject` (test/simulation) |
+| [runbook-04](bug-runbook-04.md) | SECURITY | fixed | `TestRestoredTagsGrantNothingUntilTheyAreSet` (test/simulation), `TestRestorationUnderATagPolicyNeedsAcceptsTagsDuringAnUpgrade` (internal/gateway) |
+| [tenants-02](bug-tenants-02.md) | SECURITY | fixed | `TestProtocol/LinksSelectNoOtherOperation` (test/protocol) |
+| [tenants-05](bug-tenants-05.md) | SECURITY | fixed | `TestProtocol/SessionSelfCopyIsAuthorizedWithStoredTags`, `TestProtocol/SessionActions` (test/protocol) |
+| [tenants-09](bug-tenants-09.md) | SECURITY | fixed | `TestEpochDrainsOnlyAfterTheForcedClusterIsReconciled` (internal/control/coordinator) |
+| [open10-02](bug-open10-02.md) | SECURITY | fixed | `TestVersionRemovalDoesNotRevealWhichKeysTheSourceHas` (test/migration) |
+| [failback9-04](bug-failback9-04.md) | SECURITY | fixed | `TestReplay` (test/keysearch) |
+| [import9-02](bug-import9-02.md) | SECURITY | fixed | `TestRequestsThatCannotImportTheirKey` (test/migration) |
+| [operators-03](bug-operators-03.md) | SECURITY | fixed | `TestSessionCreatesABucketOnlyWithSettingsThatItMayChange` (test/operation) |
+| [feed8-02](bug-feed8-02.md) | SECURITY | fixed | `TestFeedRefusesTheLimitsOfAListing` (test/simulation) |
+| [access8-01](bug-access8-01.md) | SECURITY | fixed | `TestUndoExposesNoUnshippedKeyWhoseTagsWereEdited`, `TestUndoExposesNoKeyWhoseEditedCopyWasEvicted` (test/simulation) |
+| [strict-copy-tags](bug-strict-copy-tags.md) | SECURITY | fixed | `TestSelfCopyArrivesWithTheTagsThatAStrictEditGaveItsSource` (test/keysearch) |
+| [access7-02-rest](bug-access7-02-rest.md) | SECURITY | fixed | `TestWriteDoesNotRestateTheStateOfAPurgedObject` (test/simulation) |
+| [edits7-02](bug-edits7-02.md) | SECURITY | fixed | `TestHeaderEditOfS3cmdAcrossASecondFailoverPublishesNothing`, `TestSelfCopyAfterASwitchoverRestatesNothingThatTheDrainHasJustReplaced` (test/simulation) |
+| [last7-01](bug-last7-01.md) | SECURITY | fixed | `TestMultipartSelfCopyKeepsATagEditThatDrainsBeforeItsCompletion` (test/simulation) |
+| [undo7-02-rest](bug-undo7-02-rest.md) | SECURITY | fixed | `TestUndoKeepsATagEditThatWasMadeOnOlderContent` (test/simulation) |
 | [21.8](bug-21.8.md) | SECURITY | fixed | `TestCompactErasesPurgedKeysFromTheDrainLog` (test/simulation) |
 | [22.10](bug-22.10.md) | SECURITY | fixed | `TestRevivedBucketWithUploadsStaysPrivateAndIsReported` (test/simulation) |
 | [23.1](bug-23.1.md) | SECURITY | fixed | `TestProtocol/HealthCheckMethods` (test/protocol) |
@@ -428,6 +429,30 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [units-09](bug-units-09.md) | SECURITY | fixed | `TestReplay` (test/keysearch) |
 | [units-10](bug-units-10.md) | SECURITY | fixed | `TestReplay` (test/keysearch) |
 | [units-11](bug-units-11.md) | SECURITY | fixed | `TestReplay` (test/keysearch) |
+| [backlog-04](bug-backlog-04.md) | WRONG | fixed | `TestRemovalsOfManyVersionsDrainBeforeNewKeys` (internal/replication) |
+| [clients11-01](bug-clients11-01.md) | WRONG | fixed | `TestFailoverDuringAnImportServesNoNoncurrentVersionOfTheSource` (test/migration) |
+| [clients11-03](bug-clients11-03.md) | WRONG | fixed | `TestUndoRestoresNoKeyThatWasDeletedBeforeItsImport` (test/migration) |
+| [connectors-07](bug-connectors-07.md) | WRONG | fixed | `TestFollowerOfChangesMovesToTheNewPrimary` (test/scenario) |
+| [connectors-10](bug-connectors-10.md) | WRONG | fixed | `TestImportedVersionsOfOneSecondShareTheirDate` (internal/shard) |
+| [connectors-11](bug-connectors-11.md) | WRONG | fixed | `TestChangeOfEffectiveGrantsAsksConsumersForAnInventory` (test/simulation) |
+| [connectors-13](bug-connectors-13.md) | WRONG | fixed | none in the repository; `TestThumbnailServiceIsRightAfterAFailback` (test/scenario) runs the changed path, and the original case passes |
+| [connectors-14](bug-connectors-14.md) | WRONG | fixed | `TestEveryShardRestoredFromEmptyDisksSendsReconcile` (test/scenario) |
+| [core11-01](bug-core11-01.md) | WRONG | fixed | `TestRebuiltClusterWipedBeforeItsFirstWatermarkIsIncomplete` (test/simulation) |
+| [feed11-02](bug-feed11-02.md) | WRONG | fixed | `TestFeedOfAStrictBucketReportsAReplacedGrantDuringTheOutage` (test/simulation) |
+| [feed11-06](bug-feed11-06.md) | WRONG | fixed | `TestMissingPositionNeedsReconcileOnlyAfterANewIncarnation` (internal/feed/notify) |
+| [ledger-01](bug-ledger-01.md) | WRONG | fixed | `TestFeedOfAStrictBucketReportsNoProvisionalState`, `TestFeedOfAStrictBucketReportsARevocationDuringTheOutage` (test/simulation) |
+| [ledger-03](bug-ledger-03.md) | WRONG | fixed | `TestFeedOfAStrictBucketReportsNoProvisionalState` (test/simulation) |
+| [ledger-04](bug-ledger-04.md) | WRONG | fixed | `TestFeedReportsADrainedUploadWithoutItsRevokedGrant` (test/simulation) |
+| [outside-02](bug-outside-02.md) | WRONG | fixed | `TestListingsReturnEveryEntryOfADeviatingSourceInOrder`, `TestInconsistentSourceIsRefused` (internal/importer) |
+| [quorum-06](bug-quorum-06.md) | WRONG | fixed | `TestReplicaThatReceivesNothingIsReportedAndRepaired`, `TestStatusReportsAStandbyThatCannotReachTheWitness` (test/simulation) |
+| [recovery11-02](bug-recovery11-02.md) | WRONG | fixed | `TestUndoRevivesNoKeyWhoseLastVersionWasRemovedAfterThePeriod` (test/simulation) |
+| [review-5](bug-review-5.md) | WRONG | fixed | `TestFileOpenedDuringReadErrorsIsDecryptedAfterwards` (internal/storage/encryptedfs) |
+| [runbook-07](bug-runbook-07.md) | WRONG | fixed | `TestUndoRevivesNoKeyThatWasDeletedAfterThePeriod` (test/simulation) |
+| [undo8-01](bug-undo8-01.md) | WRONG | fixed | `TestUndoAfterShardRestoreIgnoresContentRemovedBeforeTheFailover` (test/simulation) |
+| [access7-03](bug-access7-03.md) | WRONG | fixed | `TestCeilingOfAVersionThatArrivesWithATagEditIgnoresADenyStatementThatNoVersionMatches`, `TestCeilingKeepsADenyStatementThatAnOverwrittenTagMatches` (test/keysearch) |
+| [fixes7-03](bug-fixes7-03.md) | WRONG | fixed | `TestRecoveredGroupDoesNotLeadBesideADepartingVoter`, `TestRecoveryIsRepeatedWithoutAVoterThatMissedIt` (internal/control/coordinator) |
+| [record7-01](bug-record7-01.md) | WRONG | fixed | `TestSelfCopySharesAnUploadThatFollowsADrainedPurge` (test/simulation) |
+| [strict7-03-sibling](bug-strict7-03-sibling.md) | WRONG | fixed | `TestSelfCopyKeepsAGrantThatAStrictEditGaveItsSibling` (test/keysearch) |
 | [22.1](bug-22.1.md) | WRONG | fixed | `TestPullShowsNoRemovedVersion` (internal/replication) |
 | [22.11](bug-22.11.md) | WRONG | fixed | `TestUploadCreationChecksTheCurrentVersion` (test/simulation) |
 | [22.12](bug-22.12.md) | WRONG | fixed | `TestDateOfADeletedBucketDoesNotValidateInItsSuccessor` (internal/control) |
@@ -533,6 +558,25 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [renewal-01](bug-renewal-01.md) | CRASH | fixed | `TestRenewalDuringAnAdoptionGrantsNoLease` (internal/control/controlrpc) |
 | [storage-05](bug-storage-05.md) | CRASH | fixed | `TestDamageIsRecordedWhenItsReaderFailsFirst` (internal/node) |
 | [storage-06](bug-storage-06.md) | CRASH | fixed | `TestDamageIsRecordedWhenItsReaderFailsFirst` (internal/node) |
+| [backlog-01](bug-backlog-01.md) | HANG | fixed | `TestRefusedBacklogShipsAfterTheRetrySlotsRanOut`, `TestWaitingVersionsBeyondTheRetrySlotsBlockNoOtherKey` (internal/replication) |
+| [backlog-02](bug-backlog-02.md) | HANG | fixed | `TestRowsOfACommandAreIndependentOfTheHistory`, `TestPendingOffersOfAKeyAreBounded`, `TestLifetimeIndexFindsTheHighestVersionAtAWrite` (internal/shard), `TestKeyEditIsShippedOnlyAfterItsLastSlice` (internal/replication) |
+| [limits-01](bug-limits-01.md) | HANG | fixed | `TestRowsOfACommandAreIndependentOfTheHistory`, `TestCoalescingAndSlicesChangeNoVersion`, `TestKeyWithTooManyEditsRefusesOnlyWritesThatEndARun` (internal/shard) |
+| [limits-03](bug-limits-03.md) | HANG | fixed | `TestOnlyDeletesThatRemoveSomethingMayUseTheEndOfTheReserve`, `TestDeletesOfSmallObjectsWaitForTombstonesOnAFullDisk` (test/simulation) |
+| [limits-04](bug-limits-04.md) | HANG | fixed | `TestIdleNotificationRulesNeedNoGoroutinesWhileTheStandbyIsDown` (test/scenario) |
+| [limits-06](bug-limits-06.md) | HANG | fixed | `TestSlowFollowerDoesNotFillTheOtherLogs` (test/simulation) |
+| [limits-07](bug-limits-07.md) | HANG | fixed | `TestReplacedVideosShipToAStandbyWithRoomForFew` (test/simulation), `TestTokenHasOneHolderWhileChunksAreRefused` (internal/replication) |
+| [limits-K32](bug-limits-K32.md) | HANG | fixed | `TestLogsArePackedOnFileSystemsThatTheyHaveFilled` (test/simulation) |
+| [quorum-01](bug-quorum-01.md) | HANG | fixed | `TestCrashLoopOfThePreferredControlLeaderDoesNotPreventAFailover`, `TestRepairDelaySpansControlLeaders` (internal/control/coordinator), `TestCrashingNodeEarnsLeadershipByStayingUp` (internal/multiraft) |
+| [quorum-02](bug-quorum-02.md) | HANG | fixed | `TestShardShipsWhileItsPreferredLeaderLacksLinks`, `TestFailuresThatAffectAllReplicasMoveNoLeader` (test/simulation) |
+| [quorum-04](bug-quorum-04.md) | HANG | fixed | `TestControlLeadershipReturnsToThePrimaryWithoutItsFirstVoter`, `TestSomeClusterServesIfTheStandbyLeadsAcrossASlowLink`, `TestControlLeadershipStaysAwayFromAVoterThatCannotWin` (internal/control/coordinator) |
+| [quorum-05](bug-quorum-05.md) | HANG | fixed | `TestVotesReturnBesideANodeThatAcceptsNoConnection` (test/simulation), `TestLearnerThatStaysSilentHoldsUpNoOtherVote` (internal/control/coordinator) |
+| [review-3](bug-review-3.md) | HANG | fixed | `TestSendersShareOneAttemptToReachASilentNATSServer` (internal/feed/notify) |
+| [review-4](bug-review-4.md) | HANG | fixed | `TestImportRefusesAKeyThatExceedsOneCommand` (internal/gateway) |
+| [runbook-08](bug-runbook-08.md) | HANG | fixed | `TestStandbyThatMissedTheReplacementOfTheWitnessTakesOver` (internal/control/coordinator) |
+| [space11-01](bug-space11-01.md) | HANG | fixed | `TestFullStandbyKeepsTheEndOfItsReserveForRemovals`, `TestFullStandbyDefersDeletesOfSmallObjects` (test/simulation) |
+| [failback9-01](bug-failback9-01.md) | HANG | fixed | `TestCompactHurriesAPeriodicPassThatAwaitsCheckpoints` (test/simulation) |
+| [operators-04](bug-operators-04.md) | HANG | fixed | `TestBacklogFromBeforeARotationDrains` (test/storage) |
+| [fix20-03-replaced](bug-fix20-03-replaced.md) | HANG | fixed | `TestMergeReadsFewVersionsAboveCopiedNullVersion` (internal/shard) |
 | [21.11](bug-21.11.md) | HANG | fixed | `TestBacklogShipsToAClusterWithOnePackDisk` (test/simulation) |
 | [21.6](bug-21.6.md) | HANG | fixed | `TestRestoreFreesTheSpaceThatItNeeds` (test/simulation) |
 | [21.7](bug-21.7.md) | HANG | fixed | `TestControlGroupRecoversFromThreeWipedVoters` (test/simulation) |
@@ -617,6 +661,51 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [units-01](bug-units-01.md) | HANG | fixed | `TestWaitingVersionsLeaveSlotsForOtherKeys` (internal/replication) |
 | [units-06](bug-units-06.md) | HANG | fixed | `TestSelfCopyThatKeepsBeingReplacedShipsDuringADrain` (internal/replication); `TestPullEndsTheRefusalsOfItsKey` (test/simulation) |
 | [votes7-01](bug-votes7-01.md) | HANG | fixed | `TestStatusNamesTheForcedFailoverIfTheWitnessStoppedTogetherWithACluster` and that seed (test/simulation) |
+| [K-12](bug-K-12.md) | PROMISE | fixed | `TestRemovalUncoversNoVersionBeneathAMissingUpload`, `TestRemovalProceedsUnlessItUncoversAnOutdatedVersion` (test/keysearch) |
+| [access11-01](bug-access11-01.md) | PROMISE | fixed | `TestPurgeEndsTheRefusalOfRemovals` (internal/shard) |
+| [access11-02](bug-access11-02.md) | PROMISE | fixed | `TestWrittenOffCeilingIsErasedWithItsContent` (internal/shard) |
+| [backlog-03](bug-backlog-03.md) | PROMISE | fixed | `TestFirstEntryOfAKeyFollowsTheEarlyResultOfItsSecond` (internal/shard) |
+| [connectors-12](bug-connectors-12.md) | PROMISE | fixed | `TestUploadersGrantIsKeptOrReported` (internal/importer) |
+| [feed11-01](bug-feed11-01.md) | PROMISE | fixed | `TestUploadHasTheEventsOfTheEditsThatItIncludes` (internal/feed/notify) |
+| [feed11-05](bug-feed11-05.md) | PROMISE | fixed | `TestRestartedPrimaryRecordsItsDeliveryPositionsInTheStandby` (test/scenario) |
+| [hotkeys11-02](bug-hotkeys11-02.md) | PROMISE | fixed | `TestKeyWithTooManyEditsRefusesAGrantOnAnUndrainedVersion` (internal/shard) |
+| [ledger-02](bug-ledger-02.md) | PROMISE | fixed | `TestWriteThatWaitsForBothClustersIsAnsweredWithinItsEpoch` (test/simulation) |
+| [quorum-03](bug-quorum-03.md) | PROMISE | fixed | `TestEveryGatewayServesDespiteAFailedLinkInItsCluster` (test/simulation) |
+| [quorum11-01](bug-quorum11-01.md) | PROMISE | fixed | `TestFlappingLinkStopsMovingTheLeadership` (test/simulation) |
+| [tenants-06](bug-tenants-06.md) | PROMISE | fixed | `TestProtocol/LinksKeepTheirDurability` (test/protocol) |
+| [failback9-05](bug-failback9-05.md) | PROMISE | fixed | `TestRemovalUncoversNoVersionBeneathAnUnshippedMarker` (test/keysearch) |
+| [failback9-03](bug-failback9-03.md) | PROMISE | fixed | `TestGrantOnANullVersionWaitsForTheBodyOfItsReplacement` (test/keysearch) |
+| [access8-02](bug-access8-02.md) | PROMISE | fixed | `TestStrictTagEditStillDeniesWhileItsTargetLacksItsBody` (test/keysearch) |
+| [fix16-02-late](bug-fix16-02-late.md) | PROMISE | fixed | `TestUploadLimitStartsBeforeASmallLogDiskIsFull` (test/simulation) |
+| [hist-08](bug-hist-08.md) | PROMISE | fixed | `TestEditsOfAVersionedKeyShareTheirBacklogEntries` (test/simulation), `TestWaitingKeyEditsAreBoundedInBothClusters` (internal/shard), `TestDeferredEntryOfARedundantEditAwaitsItsSuccessor` (internal/replication) |
+| [ci-21](bug-ci-21.md) | PROMISE | fixed | `TestSeededFaults` (test/simulation), with `go tool replay -repeat` |
+| [open10-06](bug-open10-06.md) | PROMISE | fixed | `TestFinalVersionsOfEveryKeyAreListedThroughAllNodes` (internal/tools/workload), `TestSecondFailureNeedsTwoPartlyDrainedBacklogs` (internal/tools/bench) |
+| [open10-04](bug-open10-04.md) | PROMISE | fixed | `TestFullDiskDuringARotationIsNoErrorOfTheMasterKey` (internal/maintenance/encryption) |
+| [promises-03](bug-promises-03.md) | PROMISE | fixed | `TestDiskReplacementCanBeRepeatedAfterAFailure` (test/storage) |
+| [ci-20](bug-ci-20.md) | PROMISE | fixed | `TestFlushStoresATreeThatIsRenamedMeanwhileUnderItsNewID` (internal/storage/writeback) |
+| [promises-02](bug-promises-02.md) | PROMISE | fixed | `TestMainGoroutineStaysOnTheThreadWithTheParentDeathSignal` (cmd/epochstore) |
+| [features-01](bug-features-01.md) | PROMISE | fixed | `TestMovedDateIsReportedOnlyWithAnEdit` (internal/feed) |
+| [operators-05](bug-operators-05.md) | PROMISE | fixed | `TestQuotaCountsOpenUploadsAndTheirParts` (test/operation) |
+| [open10-03](bug-open10-03.md) | PROMISE | fixed | `TestSustainedOverloadOfTheOnlyUserIsRefusedQuickly` (internal/gateway) |
+| [overload9-01](bug-overload9-01.md) | PROMISE | fixed | `TestSlowDisksAreNoOverloadAmongSeveralUsers`, `TestElectionDoesNotDelayOtherShardsAmongSeveralUsers`, `TestStallOfAllShardsRefusesNoRequest` (internal/gateway) |
+| [overload9-02](bug-overload9-02.md) | PROMISE | fixed | `TestOverloadedNodeDoesNotQueueForTheProcessors`, `TestExcessListingsAreRefusedWithoutOtherRequests` (internal/gateway) |
+| [import9-04](bug-import9-04.md) | PROMISE | fixed | `TestRequestsThatCannotImportTheirKey` (test/migration) |
+| [import9-03](bug-import9-03.md) | PROMISE | fixed | `TestRequestsThatCannotImportTheirKey` (test/migration) |
+| [ci-overtaken-delete](bug-ci-overtaken-delete.md) | PROMISE | fixed | `TestCorrectionsDoNotWaitForAnInterruptedRound` (internal/replication) |
+| [crypto9-01](bug-crypto9-01.md) | PROMISE | fixed | `TestStartWithAWrongKeyChangesNoFile` (test/storage) |
+| [failback9-02](bug-failback9-02.md) | PROMISE | fixed | `TestReplay` (test/keysearch) |
+| [lock-03](bug-lock-03.md) | PROMISE | fixed | `TestLocksAcrossAFailback` (test/protocol), `TestLockSearch` (test/keysearch) |
+| [lock-02](bug-lock-02.md) | PROMISE | fixed | `TestRemovalOfAVersionAwaitsNoSilentVoter` (test/simulation) |
+| [slow9-01](bug-slow9-01.md) | PROMISE | fixed | `TestRejoiningSlowVoterDelaysAWriteOnlyForItsGracePeriod`, `TestAppendIsTrimmedOnlyIfItSpansTheCommitIndex` (internal/multiraft) |
+| [operators-02](bug-operators-02.md) | PROMISE | fixed | `TestFailedBucketChangesAreAuditedUpToALimitForEachUser` (test/operation) |
+| [ci-purged-grants](bug-ci-purged-grants.md) | PROMISE | fixed | `TestPurgesAndUploadsAcrossEpochs` (test/simulation) |
+| [undo8-02](bug-undo8-02.md) | PROMISE | fixed | `TestRestoreKeepsHeldCopyWhosePackIsUnreachable` (test/simulation) |
+| [feed8-03](bug-feed8-03.md) | PROMISE | fixed | `TestForwardedRequestForChangesReturnsOnlyShippedEvents` (test/simulation) |
+| [feed8-01](bug-feed8-01.md) | PROMISE | fixed | `TestStandbyThatMissedARuleLosesNoEventSilently`, `TestOldPrimaryReportsAChangeThatDrainedAfterARule` (test/scenario) |
+| [ci-large-catalog](bug-ci-large-catalog.md) | PROMISE | fixed | `TestLargeCatalogDoesNotStopObjectWrites` (test/operation) |
+| [drain8-01](bug-drain8-01.md) | PROMISE | fixed | `TestBodiesOfAbandonedPacksShipInOrder` (internal/replication) |
+| [storage8-01](bug-storage8-01.md) | PROMISE | fixed | `TestLeaderWithOnlyUnfinishedJobsYieldsToAFasterReplica` (internal/replication/builder) |
+| [restore8-01](bug-restore8-01.md) | PROMISE | fixed | `TestRestoreAfterFailoverReleasesOnlyHeldCopiesWithoutBodies` (test/simulation) |
 | [21.9](bug-21.9.md) | PROMISE | fixed | `TestCompactSparesSteadyDownloadOfReplacedObject` (test/simulation) |
 | [C-3-new-bucket](bug-C-3-new-bucket.md) | PROMISE | fixed | `TestBucketCreatedDuringAnOutageExpiresAndCanBeDeleted` (test/simulation) |
 | [apps-01](bug-apps-01.md) | PROMISE | fixed | `TestLargeHeldWriteIsDelivered` (internal/deploy), `TestHeldWriteNeedsAnOpenConnection` (test/simulation) |
@@ -702,3 +791,17 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [suppressed-scrape-alert](bug-suppressed-scrape-alert.md) | PROMISE | fixed | `TestNoProblemSuppressesTheScrapeAlert` (internal/admin/problem) |
 | [tools-03](bug-tools-03.md) | PROMISE | fixed | `TestOldMountPointOfAMovedDiskIsNotFormatted` (test/simulation) |
 | [units-04](bug-units-04.md) | PROMISE | fixed | `TestPendingOffersDecideConditionsOnlyAfterAPull` (internal/shard) |
+
+### Reported, without an entry
+
+These are open, and have no test yet. The [known issues](../docs/known-issues.md#open-bugs-without-a-test) describe them.
+
+| Class | IDs |
+|---|---|
+| LOSS | K-10, K-8 |
+| WRONG | K-20, K-22, K-24, K-25, K-26, K-27, K-28, connectors-04, outside-10, outside-11, tenants-03, console-1, console-3, console-4, console-5 |
+| CRASH | limits-02, K-29 |
+| HANG | K-30, K-31, K-33, K-34, K-35, K-36, connectors-08, connectors-09, outside-04, outside-05 |
+| PROMISE | connectors-02, outside-07, outside-08, outside-09, outside-12, review-6, K-17, K-46, tenants-01, tenants-04, tenants-07, runbook-05, runbook-10, runbook-11, console-6, console-7 |
+
+Not examined again: K-41, K-42, K-43 and K-44 (latency), review-7, and features-01.

@@ -19,7 +19,7 @@ That includes a primary that is restored together with the witness, and the prim
 
 **Moves.** The first form of the fix also stopped a cluster that was shut down and moved to other disks, which 5a4f9e05 supports, and then asked for a write-off. Six test scripts that move nodes to small disks showed that.
 So a shard whose replicas all stopped gracefully, reach the watermarks and start without `--restored` serves as before. That leaves a loss for a backup of gracefully stopped nodes that starts without the flag:
-if the originals failed within a second of their next start, or the control voters that saw them are restored too. No node can tell that from a move. `TestMovedDeploymentServesWithoutARestore` covers both sides.
+if the originals failed within a second of their next start, or the control voters that saw them are restored too. No node can tell that from a move. `dev down` now stops its nodes gracefully, where it killed them. `TestMovedDeploymentServesWithoutARestore` covers both sides.
 
 **Changed tests.** Five tests in restored_files_test.go and restart_evidence_test.go expected a restored quorum to serve. They now restore those shards first, and keep their other assertions.
 

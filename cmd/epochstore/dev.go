@@ -80,7 +80,7 @@ func runCluster(command *cobra.Command, options devcluster.Options) error {
 		return errors.Join(err, cluster.Stop())
 	}
 	command.Println("Press Ctrl-C to stop it.")
-	return errors.Join(cluster.ServeFaults(command.Context()), cluster.Stop())
+	return errors.Join(cluster.ServeFaults(command.Context()), cluster.ShutDown())
 }
 
 func runDetachedCluster(command *cobra.Command, directory string) error {

@@ -3,7 +3,9 @@ package devcluster
 import (
 	"context"
 	"fmt"
+	"sync"
 	"syscall"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/config"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -53,6 +55,21 @@ func (c *Cluster) TerminateNode(ctx context.Context, id topology.NodeID) error {
 		return fmt.Errorf("node %s ended with %s; see %s", id, state, c.GetLogPath(id))
 	}
 	return nil
+}
+
+// shutdownTimeout bounds the graceful stop of ShutDown, for a paused node or an unfinished request.
+const shutdownTimeout = 15 * time.Second
+
+// ShutDown is Stop after a graceful stop of every running node, so that the data directories can be moved.
+func (c *Cluster) ShutDown() error {
+	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+	defer cancel()
+	var terminations sync.WaitGroup
+	for _, id := range c.ListNodes(topology.ClusterA, topology.ClusterB, topology.Witness) {
+		terminations.Go(func() { _ = c.TerminateNode(ctx, id) }) // Stop kills a node that has not exited.
+	}
+	terminations.Wait()
+	return c.Stop()
 }
 
 // PauseNode freezes node id with SIGSTOP.

@@ -1,0 +1,57 @@
+package simulation
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+
+	"github.com/epochstore/epochstore/internal/testutil/knownbug"
+	"github.com/epochstore/epochstore/internal/tools/s3client"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+func TestHeaderEditKeepsTheTypeAndDigestOfAnUnshippedUpload(t *testing.T) {
+	runVersionTest(t, func(f versionFixture) {
+		const digestHeader = "x-amz-meta-fingerprint"
+		describeContent := func(content string) []s3client.Header {
+			return []s3client.Header{{Name: "content-type", Value: "image/" + content}, {Name: digestHeader, Value: content}}
+		}
+		f.sendPut("photo", "", []byte("png"), describeContent("png")...)
+		f.runFailback(func(topology.Site) {
+			f.sendPut("photo", "", []byte("jpeg"), describeContent("jpeg")...)
+		}, func(topology.Site) {
+			headers := append(describeContent("png"), s3client.Header{Name: "cache-control", Value: "no-cache"})
+			f.sendPut("photo", "", nil, makeSelfCopyHeaders("photo", "", headers...)...)
+		})
+		response := f.readSubresource("photo", "")
+		body, contentType, digest := string(response.Body), string(response.Header.ContentType()), string(response.Header.Peek(digestHeader))
+		var violation error
+		if contentType != "image/"+body || digest != body {
+			violation = fmt.Errorf("the body %q has Content-Type %q and %s %q, expected those of its upload", body, contentType, digestHeader, digest)
+		}
+		knownbug.ExpectFailure(f.t, "K-20", violation)
+	})
+}
+
+func TestReadOfAnUnknownSubresourceIsRefused(t *testing.T) {
+	runBucketTest(t, func(f bucketFixture) {
+		f.putResource("photo", "", "content")
+		var violation error
+		if response := f.sendToNode(0, s3client.Request{Method: http.MethodGet, Key: "photo", Query: "futureSubresource="}); string(response.Body) == "content" {
+			violation = fmt.Errorf("GET ?futureSubresource has status %d and the object's body, expected 501", response.Header.StatusCode())
+		}
+		knownbug.ExpectFailure(f.t, "K-28", violation)
+	})
+}
+
+func TestEmptyStorageClassSelectsTheDefault(t *testing.T) {
+	runBucketTest(t, func(f bucketFixture) {
+		f.putResource("photo", "", "content")
+		request := s3client.Request{Method: http.MethodPut, Key: "photo", Body: []byte("content"), Headers: []s3client.Header{{Name: "x-amz-storage-class"}}}
+		var violation error
+		if status := f.sendToNode(0, request).Header.StatusCode(); status != http.StatusOK {
+			violation = fmt.Errorf("an upload with an empty x-amz-storage-class has status %d, expected 200", status)
+		}
+		knownbug.ExpectFailure(f.t, "outside-12", violation)
+	})
+}

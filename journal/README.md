@@ -169,12 +169,26 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [import11-01](bug-import11-01.md) | LOSS | open | `TestComparisonFindsADeletedKeyBeforeALargeDirectory` (internal/importer), expected to fail |
 | [import11-04](bug-import11-04.md) | LOSS | open | `TestWriteOffReportsImportedVersionsThatWereLostBeneathAnUpload` (test/migration), expected to fail |
 | [space11-02](bug-space11-02.md) | LOSS | open | `TestObjectThatCannotFitEvictsNoHeldCopyOfTheStandby` (test/simulation) |
+| [K-20](bug-K-20.md) | WRONG | open | `TestHeaderEditKeepsTheTypeAndDigestOfAnUnshippedUpload` (test/simulation) |
+| [K-28](bug-K-28.md) | WRONG | open | `TestReadOfAnUnknownSubresourceIsRefused` (test/simulation) |
+| [connectors-04](bug-connectors-04.md) | WRONG | open | `TestLastNotificationAfterTwoFailoversIsTheStateOfItsKey` (test/scenario) |
+| [outside-10](bug-outside-10.md) | WRONG | open | `TestNotificationOfASelfCopyHasAGreaterSequencer` (test/scenario) |
+| [outside-11](bug-outside-11.md) | WRONG | open | `TestNotificationFilterReadsBackUnchanged` (test/scenario) |
 | [K-23](bug-K-23.md) | WRONG | open | `TestUndoAfterShardRestoreWritesNoContentOlderThanTheDeletedOne` (test/simulation, expected failure) |
 | [core11-02](bug-core11-02.md) | WRONG | open | `TestRestoredShardDatesContentAfterItsDeletedPredecessor` (test/simulation) |
 | [feed11-04](bug-feed11-04.md) | WRONG | open | `TestInventoryShowsNoGrantThatTheAccessCeilingRefuses` (test/simulation) |
+| [limits-02](bug-limits-02.md) | CRASH | open | `TestIdleConnectionsLeaveDescriptorsForStorage` (internal/s3) |
+| [connectors-09](bug-connectors-09.md) | HANG | open | `TestRateLimitedWebhookReceivesABacklog` (test/scenario) |
 | [limits-05](bug-limits-05.md) | HANG | open, apart from the refusals | `TestFullFollowerThatCannotCatchUpRefusesNoUpload` (test/simulation), `TestImportReplacesRowsThatFillTheDisk` (internal/storage/rowstore) |
 | [ci-22](bug-ci-22.md) | HANG | open | `TestControlLeaderIsElectedIfThePrimaryFailsJustAfterAVoterReturns` (test/simulation) |
 | [ci-23](bug-ci-23.md) | HANG | open | `TestControlLeaderIsElectedIfTheWitnessRestartsInAPartitionThatBeganWithTheLossOfACluster` (test/simulation) |
+| [connectors-02](bug-connectors-02.md) | PROMISE | open | `TestPendingNotificationSurvivesTheDeletionOfItsBucket` (test/scenario) |
+| [outside-07](bug-outside-07.md) | PROMISE | open | `TestWholeObjectIsNotTakenForOneOfItsParts` (internal/importer) |
+| [outside-12](bug-outside-12.md) | PROMISE | open | `TestEmptyStorageClassSelectsTheDefault` (test/simulation) |
+| [runbook-05](bug-runbook-05.md) | PROMISE | open | `TestRotationOfTheAuthorityWaitsForTheS3Certificate` (test/operation) |
+| [runbook-10](bug-runbook-10.md) | PROMISE | open | `TestRestoreSkipsAShardWhoseLeaderOnlyTheOperatorCannotReach` (test/simulation) |
+| [runbook-11](bug-runbook-11.md) | PROMISE | open | `TestCertificateOfTheOldAuthorityDoesNotSuppressAnExpiryWarning` (test/operation) |
+| [tenants-07](bug-tenants-07.md) | PROMISE | open | `TestQuotaAdmitsAnEditInPlaceWhileVersioningIsSuspended` (test/simulation) |
 | [backups11-01](bug-backups11-01.md) | PROMISE | open | `TestClusterOnBackupsCanBeForcedAfterItReachedTheControlGroup` (test/simulation) |
 | [clients11-04](bug-clients11-04.md) | PROMISE | open | `TestPendingExpiryNotificationSurvivesASwitchover` (test/scenario) |
 | [clients11-05](bug-clients11-05.md) | PROMISE | open | `TestPendingNotificationSurvivesAChangeOfItsRule` (test/scenario) |
@@ -661,6 +675,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [units-01](bug-units-01.md) | HANG | fixed | `TestWaitingVersionsLeaveSlotsForOtherKeys` (internal/replication) |
 | [units-06](bug-units-06.md) | HANG | fixed | `TestSelfCopyThatKeepsBeingReplacedShipsDuringADrain` (internal/replication); `TestPullEndsTheRefusalsOfItsKey` (test/simulation) |
 | [votes7-01](bug-votes7-01.md) | HANG | fixed | `TestStatusNamesTheForcedFailoverIfTheWitnessStoppedTogetherWithACluster` and that seed (test/simulation) |
+| [connectors-03](bug-connectors-03.md) | PROMISE | fixed | `TestUploadHasTheEventsOfTheEditsThatItIncludes` (internal/feed/notify) |
 | [K-12](bug-K-12.md) | PROMISE | fixed | `TestRemovalUncoversNoVersionBeneathAMissingUpload`, `TestRemovalProceedsUnlessItUncoversAnOutdatedVersion` (test/keysearch) |
 | [access11-01](bug-access11-01.md) | PROMISE | fixed | `TestPurgeEndsTheRefusalOfRemovals` (internal/shard) |
 | [access11-02](bug-access11-02.md) | PROMISE | fixed | `TestWrittenOffCeilingIsErasedWithItsContent` (internal/shard) |
@@ -799,9 +814,9 @@ These are open, and have no test yet. The [known issues](../docs/known-issues.md
 | Class | IDs |
 |---|---|
 | LOSS | K-10, K-8 |
-| WRONG | K-20, K-22, K-24, K-25, K-26, K-27, K-28, connectors-04, outside-10, outside-11, tenants-03, console-1, console-3, console-4, console-5 |
-| CRASH | limits-02, K-29 |
-| HANG | K-30, K-31, K-33, K-34, K-35, K-36, connectors-08, connectors-09, outside-04, outside-05 |
-| PROMISE | connectors-02, outside-07, outside-08, outside-09, outside-12, review-6, K-17, K-46, tenants-01, tenants-04, tenants-07, runbook-05, runbook-10, runbook-11, console-6, console-7 |
+| WRONG | K-22, K-24, K-25, K-26, K-27, tenants-03, console-1, console-3, console-4, console-5 |
+| CRASH | K-29 |
+| HANG | K-30, K-31, K-33, K-34, K-35, K-36, connectors-08, outside-04, outside-05 |
+| PROMISE | outside-08, outside-09, review-6, K-17, K-46, tenants-01, tenants-04, console-6, console-7 |
 
 Not examined again: K-41, K-42, K-43 and K-44 (latency), review-7, and features-01.

@@ -15,3 +15,6 @@ With the standby cut off, deleting 8,000 objects of 64 bytes still took a node t
 A full node checkpoints early only to release a segment or after 16 KiB of entries. See [the order of the reserve](space-admission.md).
 
 **Independent test.** The rule did not hold on a standby, which deletes of missing keys or small objects filled for good: see [space11-01](bug-space11-01.md).
+
+**A stale measurement.** A later run of the original case failed in 1 of 2: its disks had 88 KiB left before any marker. A log can take 60 MB of a 100 MiB disk in half a second, and packs were
+allocated by a probe up to a second old. With under 1 GiB free, an allocation now measures again (`TestAllocationSeesWhatALogHasWrittenSinceTheLastProbe`). That this was the failing run's cause is inferred from its figures.

@@ -218,6 +218,7 @@ func (s *Set) Allocate(request Allocation) (chosen *Disk, release func(), err er
 	err = ErrNoDisk
 	lowestKey := math.Inf(1)
 	for _, d := range s.List() {
+		d.lowerFreeSpace()
 		status := d.GetStatus()
 		switch {
 		case request.Disk != 0 && status.ID != request.Disk:

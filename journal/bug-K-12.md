@@ -18,3 +18,4 @@ The case passes on separate processes. Its removal is now refused with `503 Slow
 
 **The history checker.** It counted every refusal of an unsettled key as a blocked user, so 3 of 200 simulated seeds failed on this one. It now accepts it only for a DELETE with a version ID, with this
 message, while an epoch is undrained, and requires that it has no effect. Whether the refusal was necessary is judged by the key search alone.
+An independent review found that it accepts no other request, message or effect, but also a needless refusal of any version during a drain.

@@ -11,3 +11,5 @@ A key had twelve unshipped versions when the old primary failed again. The user 
 **Cause.** Only a complete unit or the stable version ended the floor beneath which a key [may lack changes](known-changes.md).
 
 **Fix.** A purge that follows those changes ends it too. The case passes on separate processes.
+
+**Independent test.** A purge ended the refusal for the keys under its prefix and for no neighboring key, and no removal uncovered a replaced version.

@@ -14,3 +14,5 @@ Under cluster version 4 the surviving cluster kept them, and with the fix of K-1
 **Fix.** Both add an entry if the key has a written-off ceiling. The case passes on separate processes.
 
 **Limit.** A write-off under cluster version 4 stored no such row, so a purge or an overwrite can still leave its ceiling on the surviving cluster.
+
+**Independent test.** Overwrites, delete markers and their removal in a suspended bucket ended no ceiling that still applied, on the surviving or the rebuilt cluster.

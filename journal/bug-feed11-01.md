@@ -13,3 +13,5 @@ Release 5a4f9e05 lost 40, so the other 80 were a regression of [ledger-01](bug-l
 
 **Fix.** Such an entry also gives the tag and ACL events if those registers have a later version than the content. All 160 edits then had one.
 The case of connectors-03, in which an upload ships together with its edits before a switchover, passes too.
+
+**Independent test.** Every ACL edit of a surviving key had its event after a drain, in strict and ordinary buckets, and uploads, copies and completions without an edit had no tag or ACL event.

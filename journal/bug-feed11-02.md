@@ -11,3 +11,5 @@ During an outage the owner replaced `public-read` by a grant to one user. The co
 **Cause.** Only an edit that added no grant counted as a revocation.
 
 **Fix.** Every edit that removes a grant is reported at once, with the grants that hold both before and after it. The added ones follow at the end of the drain.
+
+**Independent test.** After random ACL edits of 160 keys during an outage, no consumer kept a removed grant, and its cursor led to the right state on both clusters.

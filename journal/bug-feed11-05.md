@@ -11,3 +11,5 @@ The primary restarted while the standby was down. A switchover 80 s after the cl
 **Cause.** Only the leader's memory said that the peer lacked a position, and a new leader recorded none until the next event.
 
 **Fix.** A new leader treats a stored position like one that has just advanced.
+
+**Independent test.** After three restarts of the primary, two of them with a dead target, a switchover repeated none of 200 events, and none was lost.

@@ -11,3 +11,5 @@
 **Cause.** That fix took a sum of incarnations above 0 for a restore, but each cluster starts at 1.
 
 **Fix.** The sum must be above 2. The unchanged test then passed 12 of 12 runs.
+
+**Independent test.** A failover just after a new rule, which the standby had missed, gave no Reconcile message and lost none of 200 events.

@@ -11,3 +11,5 @@ During an outage, the owner granted access by the ID of an unshipped version and
 **Cause.** Such a grant ends a run of key edits, but `checkKeyEditCount` admitted every write to a version that is not visible.
 
 **Fix.** It also checks an edit of a version that may yet arrive.
+
+**Independent test.** Grants were refused after 256, while revocations, a tag edit, an upload and a removal still succeeded.

@@ -13,3 +13,5 @@ A read of `/deleted` got those of a key that a user had deleted. Both new keys s
 **Fix.** For a user's read, HeadObject alone shows a key only if its name has no backslash and no empty, `.` or `..` segment. A listed key may have any name.
 
 **Cost.** A read does not find an unlisted key with such a name, such as `cat.jpg/directory/` beside `cat.jpg` in MinIO.
+
+**Independent test.** Of 16 further names that were read during an import from MinIO, one was still an alias ([followup11-01](bug-followup11-01.md), fixed).

@@ -13,3 +13,5 @@ All eight such keys answered 404 during the outage and after the write-off, had 
 **Fix.** From cluster version 5 the peer defers every tombstone of a unit that has an imported record, while the key has no version there and the current one lacks its body. The same keys then got 503, and were imported again.
 
 **Cost.** None measured.
+
+**Independent test.** Keys with 1 to 1,100 unshipped and removed delete markers were imported again after a write-off; a key whose marker had shipped before its removal stayed deleted and `skipped`.

@@ -28,3 +28,5 @@ The reproducer's second command is now refused in both variants, and every objec
 - The restore of both clusters has no source for its first command. So `shard restore --write-off` still discards replicas, unread, if the source's shard has no reachable quorum and no known damage. It no longer writes off bodies then.
 - A bare flag is not tied to an earlier refusal. If the one kind that applies changes between two commands, or a repeated command finds new damage, it covers that.
 - Within `replicas`, the refusal gives the first instance, and says that the write-off covers the others.
+
+**Independent test.** On separate processes, a bare flag was refused where both kinds applied, also for a primary's shards, and sufficed for a rebuild under writes, also on nodes of release 5a4f9e05.

@@ -80,6 +80,17 @@ func printChanges(ctx context.Context, client *admin.Client, query admin.Changes
 	if err != nil {
 		return "", err
 	}
+	if query.Start == "now" && cursorPath != "" {
+		// A restart without a cursor would skip every event before it, so the start is stored before any is printed.
+		response, err := client.ReadChanges(ctx, admin.ChangesQuery{Bucket: query.Bucket, Start: query.Start, Partition: query.Partition, Prefix: query.Prefix})
+		if err != nil {
+			return "", fmt.Errorf("read the changes of bucket %q: %w", query.Bucket, err)
+		}
+		if err := saveCursor(cursorPath, response.Cursor); err != nil {
+			return "", err
+		}
+		query.Cursor, query.Start, query.Partition = response.Cursor, "", ""
+	}
 	for {
 		response, err := client.ReadChanges(ctx, query)
 		if err != nil {

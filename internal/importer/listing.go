@@ -238,10 +238,11 @@ func (k *sourceKey) appendVersions(other *sourceKey) {
 }
 
 // findRequestedKey is findKey for a name that a user has chosen. MinIO and SeaweedFS normalize the path of a read, so that
-// HeadObject of "/a" or "b/../a" describes "a". A name that normalization can change therefore exists only if it is listed.
+// HeadObject of "/a" or "b/../a" describes "a", and in MinIO that of "a__XLDIR__" describes "a/".
+// A name that normalization can change therefore exists only if it is listed.
 func (s *source) findRequestedKey(ctx context.Context, name string) (sourceKey, error) {
 	key, err := s.findKey(ctx, name)
-	if key.IsUnlisted && (path.Clean("/"+name) != "/"+name || strings.Contains(name, `\`)) {
+	if key.IsUnlisted && (path.Clean("/"+name) != "/"+name || strings.Contains(name, `\`) || strings.HasSuffix(name, "__XLDIR__")) {
 		return sourceKey{Name: name}, nil
 	}
 	return key, err

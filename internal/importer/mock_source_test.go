@@ -64,6 +64,9 @@ func (m *mockSource) ServeHTTP(writer http.ResponseWriter, request *http.Request
 	if m.normalizesPaths {
 		key = path.Clean("/" + strings.ReplaceAll(key, `\`, "/"))[1:]
 	}
+	if directory, isEncoded := strings.CutSuffix(key, "__XLDIR__"); isEncoded { // As MinIO.
+		key = directory + "/"
+	}
 	index := slices.IndexFunc(m.entries, func(entry mockEntry) bool { return entry.key == key })
 	switch {
 	case query.Has("versions"):

@@ -103,12 +103,12 @@ func TestOmissionsOfTheListingAreReadFromTheKey(t *testing.T) {
 }
 
 func TestRequestedNameIsNoAliasOfAnotherKey(t *testing.T) {
-	mock := &mockSource{entries: []mockEntry{{"a//listed", "v", 1, false}, {"cat", "v", 1, false}, {"cat/small", "v", 1, false}}, normalizesPaths: true}
+	mock := &mockSource{entries: []mockEntry{{"a//listed", "v", 1, false}, {"cat", "v", 1, false}, {"cat/small", "v", 1, false}, {"dog/", "v", 1, false}}, normalizesPaths: true}
 	mock.isUnlisted = func(entry mockEntry) bool { return entry.key == "cat/small" }
 	s := mock.startSource(t)
 	for name, exists := range map[string]bool{
-		"a//listed": true, "cat": true, "cat/small": true,
-		"/cat": false, "./cat": false, "public/../cat": false, "cat/": false, "cat//small": false, `cat\small`: false,
+		"a//listed": true, "cat": true, "cat/small": true, "dog/": true,
+		"/cat": false, "./cat": false, "public/../cat": false, "cat/": false, "cat//small": false, `cat\small`: false, "dog__XLDIR__": false,
 	} {
 		if key, err := s.findRequestedKey(t.Context(), name); err != nil || (len(key.Versions) > 0) != exists {
 			t.Errorf("key %q has the versions %v and error %v, expected its existence to be %t", name, key.Versions, err, exists)

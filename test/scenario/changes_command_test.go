@@ -112,3 +112,29 @@ func TestPipedInventoryResumesWithinItsFirstPage(t *testing.T) {
 		t.Errorf("an empty cursor file gives the error %v, expected a refusal", err)
 	}
 }
+
+func TestPipedChangesFromNowResumeWithinTheirFirstPage(t *testing.T) {
+	t.Parallel()
+	cluster, putObject := startFeedBucket(t)
+	cursorPath := filepath.Join(t.TempDir(), "cursor")
+	arguments := []string{"changes", "photos", "--start", "now", "--cursor-file", cursorPath}
+	command := exec.CommandContext(cluster.NewContext(), testcluster.GetBinary(t), append(arguments, "--follow")...)
+	command.Env = cluster.GetEnvironment()
+	output := require.Value(command.StdoutPipe())
+	require.NoError(t, command.Start())
+	events := make(chan printedEvent, 1)
+	go func() {
+		var event printedEvent
+		_ = json.NewDecoder(output).Decode(&event) // A failure leaves the key empty.
+		events <- event
+	}()
+	for index := 0; len(events) == 0; index++ { // Only the uploads after the command's start have an event.
+		putObject(topology.ClusterA, strconv.Itoa(index))
+	}
+	unapplied := <-events // The consumer fails before it has applied this event.
+	require.NoError(t, command.Process.Kill())
+	_ = command.Wait() // It reports the signal.
+	if output := cluster.RunCommand(arguments...); !strings.Contains(output, `"kind":"put","key":"`+unapplied.Key+`"`) {
+		t.Errorf("the restarted command printed no put event of key %q", unapplied.Key)
+	}
+}

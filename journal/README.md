@@ -193,7 +193,6 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [clients11-04](bug-clients11-04.md) | PROMISE | open | `TestPendingExpiryNotificationSurvivesASwitchover` (test/scenario) |
 | [clients11-05](bug-clients11-05.md) | PROMISE | open | `TestPendingNotificationSurvivesAChangeOfItsRule` (test/scenario) |
 | [hotkeys11-01](bug-hotkeys11-01.md) | PROMISE | open | the expected failure `TestConditionalRevocationsBetweenGrantsAreBounded` (internal/shard) |
-| [quorum11-02](bug-quorum11-02.md) | PROMISE | open | `TestLinksThatFailInTurnStopMovingTheLeadership` (test/simulation, expected failure) |
 | [promises-01](bug-promises-01.md) | PROMISE | open | `TestRestoreWithWriteOffLeavesNoUnreadablePackOfRetainedCopies` (test/simulation) |
 | [open10-05](bug-open10-05.md) | PROMISE | open | `TestControlVotersThatRestartTogetherKeepTheRunningLeader` (internal/multiraft) |
 | [undo8-03](bug-undo8-03.md) | PROMISE | open | `TestSupersededEditOfADeferredEntryIsRetained` (internal/shard) |
@@ -687,6 +686,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [ledger-02](bug-ledger-02.md) | PROMISE | fixed | `TestWriteThatWaitsForBothClustersIsAnsweredWithinItsEpoch` (test/simulation) |
 | [quorum-03](bug-quorum-03.md) | PROMISE | fixed | `TestEveryGatewayServesDespiteAFailedLinkInItsCluster` (test/simulation) |
 | [quorum11-01](bug-quorum11-01.md) | PROMISE | fixed | `TestFlappingLinkStopsMovingTheLeadership` (test/simulation) |
+| [quorum11-02](bug-quorum11-02.md) | PROMISE | fixed | `TestLinksThatFailInTurnStopMovingTheLeadership` (test/simulation) |
 | [tenants-06](bug-tenants-06.md) | PROMISE | fixed | `TestProtocol/LinksKeepTheirDurability` (test/protocol) |
 | [failback9-05](bug-failback9-05.md) | PROMISE | fixed | `TestRemovalUncoversNoVersionBeneathAnUnshippedMarker` (test/keysearch) |
 | [failback9-03](bug-failback9-03.md) | PROMISE | fixed | `TestGrantOnANullVersionWaitsForTheBodyOfItsReplacement` (test/keysearch) |

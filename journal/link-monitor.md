@@ -4,7 +4,7 @@
 ([quorum-02](bug-quorum-02.md), [quorum-03](bug-quorum-03.md), [quorum-05](bug-quorum-05.md)).
 
 **Decision.** Each node probes every member once a second, on a connection without users' data or a relay, and counts silence in rounds. From that it derives a penalty for each of its replicas,
-which travels with the heartbeat's response. A leader hands over to a follower whose penalty has been lower for 3 s. The coordinator uses the same links to decide who gains votes and replicas, and who is repaired.
+which travels with the heartbeat's response. A leader hands over to a follower whose penalty has been lower for 3 s, or [20 s if that repeats](bug-quorum11-02.md). The coordinator uses the same links to decide who gains votes and replicas, and who is repaired.
 
 The alternatives were reasoned about, not measured:
 

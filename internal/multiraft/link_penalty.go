@@ -12,11 +12,15 @@ import (
 // leadership goes to a lower one. A failure that affects all of them alike, such as that of another node or site, moves nothing.
 
 // LinkPenalty measures how much of a leader's work a node could not do for lack of links. Zero means none.
-type LinkPenalty uint16
+type LinkPenalty uint32
 
 // UnfitLeaderPenalty is added for a node that could not lead at all. It outweighs any number
 // of failed links, and is the only part of a penalty that is compared between sites.
 const UnfitLeaderPenalty LinkPenalty = 1 << 12
+
+// LocalLinkPenalty is added for each failed link within the node's site, which the lower bits count too.
+// It does not rank the replicas, and only exempts a transfer from repeatedLowerPenaltyTicks.
+const LocalLinkPenalty LinkPenalty = UnfitLeaderPenalty << 1
 
 const (
 	// linkPenaltyBit is the position of heartbeatFields.linkPenalty in the encoded shortage.
@@ -24,6 +28,9 @@ const (
 	// lowerPenaltyTicks is how long a follower must have had a lower penalty before it takes over.
 	// It exceeds the time by which two nodes differ in noticing the same failure or recovery.
 	lowerPenaltyTicks = 30
+	// repeatedLowerPenaltyTicks replaces lowerPenaltyTicks for links to other sites if a follower was better connected
+	// within the last stableUptimeTicks. It exceeds the stall of a connection under heavy packet loss.
+	repeatedLowerPenaltyTicks = 200
 	// maxHigherPenaltyTicks bounds how long a follower whose links have recovered waits for a leadership.
 	maxHigherPenaltyTicks = 100
 	// firstComparisonTicks is the start of a term, in which a higher penalty counts as the reason for the change of leader.
@@ -33,6 +40,8 @@ const (
 // penaltyComparison is a leader's comparison of a follower's LinkPenalty with its own.
 type penaltyComparison struct {
 	lowerTicks int // The consecutive ticks in which it was lower.
+	// isRepeated means that lowerTicks began before replica.unstableLinksEndTick.
+	isRepeated bool
 	// higherTicks rises in each tick in which it is higher and falls in the others.
 	higherTicks int
 }
@@ -58,7 +67,7 @@ func (r *replica) getLinkPenalty() LinkPenalty {
 
 // getPenaltyExcess returns by how much the penalty of the follower node exceeds this leader's.
 func (r *replica) getPenaltyExcess(node topology.NodeID) int {
-	penalty, own := r.leader.getFollower(node).linkPenalty, r.getLinkPenalty()
+	penalty, own := r.leader.getFollower(node).linkPenalty%LocalLinkPenalty, r.getLinkPenalty()%LocalLinkPenalty
 	if node.GetSite() != r.self.GetSite() {
 		penalty, own = penalty&UnfitLeaderPenalty, own&UnfitLeaderPenalty
 	}
@@ -75,7 +84,13 @@ func (r *replica) compareLinkPenalties() {
 			c.lowerTicks, c.higherTicks = 0, min(c.higherTicks+1, maxHigherPenaltyTicks)
 			r.extendLinkProbation(node)
 		case excess < 0:
+			if c.lowerTicks == 0 {
+				c.isRepeated = r.loop.tick < r.unstableLinksEndTick
+			}
 			c.lowerTicks, c.higherTicks = c.lowerTicks+1, max(c.higherTicks-1, 0)
+			if c.lowerTicks >= lowerPenaltyTicks {
+				r.unstableLinksEndTick = r.loop.tick + stableUptimeTicks
+			}
 		default:
 			c.lowerTicks, c.higherTicks = 0, max(c.higherTicks-1, 0)
 		}
@@ -105,7 +120,12 @@ func (r *replica) isOnLinkProbation(peer topology.NodeID) bool {
 }
 
 func (r *replica) hasBetterLinks(node topology.NodeID) bool {
-	return r.leader.getFollower(node).comparison.lowerTicks >= lowerPenaltyTicks
+	peer, own := r.leader.getFollower(node), r.getLinkPenalty()
+	isUrgent := peer.linkPenalty&UnfitLeaderPenalty < own&UnfitLeaderPenalty || peer.linkPenalty/LocalLinkPenalty < own/LocalLinkPenalty
+	if peer.comparison.isRepeated && !isUrgent {
+		return peer.comparison.lowerTicks >= repeatedLowerPenaltyTicks
+	}
+	return peer.comparison.lowerTicks >= lowerPenaltyTicks
 }
 
 func (r *replica) hasWorseLinks(node topology.NodeID) bool {

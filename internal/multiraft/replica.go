@@ -69,6 +69,8 @@ type replica struct {
 	peerStarts    map[topology.NodeID]peerStart
 
 	linkProbations map[topology.NodeID]linkProbation
+	// unstableLinksEndTick is stableUptimeTicks after a follower of this replica, in any term, last had a lower penalty for lowerPenaltyTicks.
+	unstableLinksEndTick int
 }
 
 // openReplica loads a replica's state machine. The Raft loop must then start it.

@@ -12,7 +12,6 @@ import (
 	"github.com/epochstore/epochstore/internal/admin/problem"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/network/transport"
-	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/tools/s3client"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -229,10 +228,14 @@ func TestLinksThatFailInTurnStopMovingTheLeadership(t *testing.T) {
 			}
 			return require.Value(f.operator.GetInventory(f.t.Context(), a0)).Statuses[0].Term
 		}
-		var violation error
 		if expected, term := failLinksInTurn(4), failLinksInTurn(2); term != expected {
-			violation = fmt.Errorf("the shard has term %d after two more cycles, expected %d", term, expected)
+			f.t.Errorf("the shard has term %d after two more cycles, expected %d", term, expected)
 		}
-		knownbug.ExpectFailure(f.t, "quorum11-02", violation)
+		leader := f.findShardLeader(topology.ClusterA)
+		f.cutLinks(leader, func(node topology.NodeID) bool { return node == b1 })
+		time.Sleep(26 * time.Second)
+		if f.findShardLeader(topology.ClusterA) == leader {
+			f.t.Errorf("%s still leads 26 s after its link to b1 failed permanently", leader)
+		}
 	})
 }

@@ -25,6 +25,7 @@ func (c *Coordinator) publishLinkPenalties(ctx context.Context, node topology.No
 			} else {
 				penalties[id] = countShardLinks(configuration, node.GetSite(), topology.ShardID(id), failedLinks)
 			}
+			penalties[id] += countLocalLinks(node.GetSite(), failedLinks) * multiraft.LocalLinkPenalty
 			if !isFit {
 				penalties[id] += multiraft.UnfitLeaderPenalty
 			}
@@ -47,6 +48,16 @@ func mayReachControlQuorum(c *control.Configuration, node topology.NodeID, faile
 func countShardLinks(c *control.Configuration, site topology.Site, shard topology.ShardID, peers []topology.NodeID) (linkCount multiraft.LinkPenalty) {
 	for _, peer := range peers {
 		if peer.GetSite() == site || slices.Contains(c.Clusters[site.GetPeer()].Placement[shard], peer) {
+			linkCount++
+		}
+	}
+	return linkCount
+}
+
+// countLocalLinks returns how many of peers are at site.
+func countLocalLinks(site topology.Site, peers []topology.NodeID) (linkCount multiraft.LinkPenalty) {
+	for _, peer := range peers {
+		if peer.GetSite() == site {
 			linkCount++
 		}
 	}

@@ -113,7 +113,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: 'Replicas on restored disks are not yet verified'
-          action: 'Start every stopped node. If the control group cannot wait for one, run "epochstore control recover". After a forced failover or a recovery, start the nodes on their original disks, or run "epochstore shard restore" with --write-off.'
+          action: 'Start every stopped node. If the control group cannot wait for one, run "epochstore control recover". If a shard has two restored replicas, start the nodes on their original disks, or run "epochstore shard restore".'
 
       - alert: EpochstoreNoPrimary
         expr: max by (affected_site, affected_node) (epochstore_problem{kind="NoPrimary"})
@@ -193,7 +193,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: 'A log disk at site {{ $labels.affected_site }} is full'
-          action: 'Delete objects, enlarge the disk or add nodes.'
+          action: 'Delete objects, in a versioned bucket by version ID, enlarge the disk or add nodes.'
 
       - alert: EpochstorePacksWithoutRedundancy
         expr: max by (affected_site, affected_node) (epochstore_problem{kind="PacksWithoutRedundancy"})

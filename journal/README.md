@@ -189,7 +189,6 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [runbook-10](bug-runbook-10.md) | PROMISE | open | `TestRestoreSkipsAShardWhoseLeaderOnlyTheOperatorCannotReach` (test/simulation) |
 | [runbook-11](bug-runbook-11.md) | PROMISE | open | `TestCertificateOfTheOldAuthorityDoesNotSuppressAnExpiryWarning` (test/operation) |
 | [tenants-07](bug-tenants-07.md) | PROMISE | open | `TestQuotaAdmitsAnEditInPlaceWhileVersioningIsSuspended` (test/simulation) |
-| [backups11-01](bug-backups11-01.md) | PROMISE | open | `TestClusterOnBackupsCanBeForcedAfterItReachedTheControlGroup` (test/simulation) |
 | [clients11-04](bug-clients11-04.md) | PROMISE | open | `TestPendingExpiryNotificationSurvivesASwitchover` (test/scenario) |
 | [clients11-05](bug-clients11-05.md) | PROMISE | open | `TestPendingNotificationSurvivesAChangeOfItsRule` (test/scenario) |
 | [hotkeys11-01](bug-hotkeys11-01.md) | PROMISE | open | the expected failure `TestConditionalRevocationsBetweenGrantsAreBounded` (internal/shard) |
@@ -685,6 +684,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [hotkeys11-02](bug-hotkeys11-02.md) | PROMISE | fixed | `TestKeyWithTooManyEditsRefusesAGrantOnAnUndrainedVersion` (internal/shard) |
 | [ledger-02](bug-ledger-02.md) | PROMISE | fixed | `TestWriteThatWaitsForBothClustersIsAnsweredWithinItsEpoch` (test/simulation) |
 | [quorum-03](bug-quorum-03.md) | PROMISE | fixed | `TestEveryGatewayServesDespiteAFailedLinkInItsCluster` (test/simulation) |
+| [backups11-01](bug-backups11-01.md) | PROMISE | fixed | `TestClusterOnBackupsCanBeForcedAfterItReachedTheControlGroup` (test/simulation), `TestAcceptedRestoredQuorumResumesOnlyIfItReachesItsWatermark` (internal/multiraft) |
 | [quorum11-01](bug-quorum11-01.md) | PROMISE | fixed | `TestFlappingLinkStopsMovingTheLeadership` (test/simulation) |
 | [quorum11-02](bug-quorum11-02.md) | PROMISE | fixed | `TestLinksThatFailInTurnStopMovingTheLeadership` (test/simulation) |
 | [tenants-06](bug-tenants-06.md) | PROMISE | fixed | `TestProtocol/LinksKeepTheirDurability` (test/protocol) |

@@ -1,11 +1,10 @@
 # backups11-01: a cluster on copied files cannot be forced once it has reached the control group
 
 - Class: PROMISE
-- State: open
+- State: fixed
 - Found by: independent test of the fix for [operator11-01](bug-operator11-01.md), which introduced it
-- Test: `TestClusterOnBackupsCanBeForcedAfterItReachedTheControlGroup` (test/simulation)
-- Cost: none
-- Known issue: If a cluster starts on copies of its data directories, reaches the control group, and the other cluster is lost before `shard restore`, `failover --force` does not make it serve. Run `shard restore --all --write-off --no-wait`, and rebuild the other cluster with `--write-off`.
+- Test: `TestClusterOnBackupsCanBeForcedAfterItReachedTheControlGroup` (test/simulation), `TestAcceptedRestoredQuorumResumesOnlyIfItReachesItsWatermark` (internal/multiraft)
+- Cost: one more flag in a replica's state record. The witness must be stopped for the command, which waits 10 s for shard leaders
 
 A cluster was stopped and started on current copies of its files. The other cluster was then destroyed. Every read answered 503, in 5 of 5 runs, and 200 with the previous release, in 3 of 3.
 `failover --force` refused with "can serve only 0 of 4 shards". For a primary that still had the witness, it exited with 0 and changed nothing.
@@ -16,4 +15,10 @@ No object was lost: a shard restore followed by a rebuild returned all 56, but t
 **Cause.** Only a process whose first watermarks come from its own forced failover accepts a restored quorum. `MarkWatermarksIncomplete` holds until the process ends,
 and `checkRestoredQuorum` stores the stale state of a replica that was confirmed before its watermarks. `checkCandidate` then finds no shard with a leader.
 
-**Not attempted.** The forced failover must lift both states, but not the stale state of a replica that is behind a watermark, and one stored flag stands for both.
+**Fix.** A replica reports, and stores beside the stale flag, that a restored quorum is the only reason. `checkCandidate` counts a shard with two such replicas, but only for a new control group.
+The nodes that took part in that forced failover then resume the shards that it recorded as restored. A replica that is behind a watermark, has diverged or has seeded a restore stays stale, and so does a single copy beside current disks.
+While the control group has a leader, `failover --force` now fails and says to stop the witness, instead of exiting with 0.
+
+On real processes, with copies of killed nodes, the forced cluster served again in all three cases, one run each. Copies of gracefully stopped nodes now count as a move and need no force.
+
+**Limits.** It needs cluster version 5, which records the shards. A shard with one restored and one empty replica is not resumed. Both still need `shard restore`.

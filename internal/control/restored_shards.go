@@ -3,6 +3,7 @@ package control
 import (
 	"fmt"
 
+	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -24,6 +25,17 @@ func (c *Configuration) RecordRestoredShards(shards []topology.ShardID) {
 	for _, shard := range shards {
 		c.raiseChangeRevision(makePromotionRegister(c.GetForcedCluster(), shard), c.Revision)
 	}
+}
+
+// ListRestoredShards returns the shards that RecordRestoredShards has recorded in the generation of c.
+func (c *Configuration) ListRestoredShards() (shards []multiraft.GroupID) {
+	for shard := range topology.ShardID(c.ShardCount) {
+		revision, found := c.ChangeRevisions[makePromotionRegister(c.GetForcedCluster(), shard)]
+		if found && revision/forcedRevisionGap == c.Revision/forcedRevisionGap {
+			shards = append(shards, multiraft.GroupID(shard))
+		}
+	}
+	return shards
 }
 
 // isPromotedOnRestoredReplicas reports whether RecordRestoredShards has recorded shard of site in a later generation than that of replaced.

@@ -136,6 +136,7 @@ func (h *Host) seedIncarnation(group *Group, incarnation uint32) (*Group, error)
 		}
 		last = stored.log.getLast()
 		stored.hardState.Commit, stored.state.isStale, stored.state.isDamaged = last.Index, true, false
+		stored.state.isStaleForRestoredQuorum = false
 		return nil
 	})
 	if err != nil {

@@ -122,6 +122,8 @@ type Status struct {
 	HasLostWrites bool `json:"has_lost_writes,omitempty"`
 	// IsRestored is true while the replica's disk is a copy that its peers have yet to verify. See Options.IsDiskRestored.
 	IsRestored bool `json:"is_restored,omitempty"`
+	// AwaitsPromotion is true if the replica has IsStale only because a quorum has IsRestored. See Host.AcceptRestoredQuorums.
+	AwaitsPromotion bool `json:"awaits_promotion,omitempty"`
 	// AwaitsMembers is true while a control replica is unconfirmed, and it or a peer has IsRestored. See Group.ConfirmMembers.
 	AwaitsMembers bool `json:"awaits_members,omitempty"`
 	// IsCatchingUp is true while a shard's replica copies a snapshot, and until it has

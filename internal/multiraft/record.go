@@ -47,6 +47,8 @@ type persistentState struct {
 	hasStoppedGracefully bool
 	// isRestored is set from a start with Options.IsDiskRestored, or by inheritRestoredState, until tickRestored finds the replica verified.
 	isRestored bool
+	// isStaleForRestoredQuorum means that checkRestoredQuorum is the only reason for isStale. It needs release.VersionRecoveryRules.
+	isStaleForRestoredQuorum bool
 }
 
 // recordWriter appends records to the segment log. Only the Raft loop uses it.
@@ -84,7 +86,7 @@ func (w *recordWriter) writeState(r *replica) {
 	w.writer.writeUvarints(r.state.recoveryTarget.Term, r.state.recoveryTarget.Index, encodeBool(r.state.isStale))
 	w.writer.scratch = appendNodes(w.writer.scratch, r.state.initialVoters)
 	w.writer.writeUvarints(encodeBool(r.state.isDamaged), r.state.baseline.Term, r.state.baseline.Index, encodeBool(r.state.hasLostWrites), encodeBool(r.state.hasStoppedGracefully))
-	w.writer.writeUvarints(encodeBool(r.state.isRestored))
+	w.writer.writeUvarints(encodeBool(r.state.isRestored), encodeBool(r.state.isStaleForRestoredQuorum))
 	w.finishRecord(recordState)
 }
 
@@ -138,6 +140,7 @@ func decodeRecord(kind uint8, payload []byte) (decoded record, err error) {
 		decoded.state.hasLostWrites = len(input.remaining) > 0 && input.readBool()
 		decoded.state.hasStoppedGracefully = len(input.remaining) > 0 && input.readBool()
 		decoded.state.isRestored = len(input.remaining) > 0 && input.readBool()
+		decoded.state.isStaleForRestoredQuorum = len(input.remaining) > 0 && input.readBool()
 	case recordReset, recordDestroy:
 	default:
 		input.fail()

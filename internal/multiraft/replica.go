@@ -303,6 +303,7 @@ func (r *replica) publishStatus() {
 		AwaitsMembers: r.awaitsMembers(),
 		IsCatchingUp:  r.isCatchingUp(),
 
+		AwaitsPromotion:   r.awaitsPromotion(),
 		IsWitnessWeighted: r.applied.membership.wasWitnessWeighted && r.applied.membership.isWitnessWeighted,
 	}
 	if r.leader != nil {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/base/wait"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -43,6 +44,40 @@ func (r *replica) wasShardMoved(voters membership) bool {
 	return r.confirmation.followsGracefulStop && !slices.ContainsFunc(removeNode(voters.voters, r.self), func(peer topology.NodeID) bool {
 		return !r.confirmation.replies[peer].followsGracefulStop
 	})
+}
+
+// AcceptRestoredQuorums exempts shards from MarkWatermarksIncomplete, because a forced failover has promoted them on
+// restored replicas. It resumes the replicas with Status.AwaitsPromotion. One that is stale for any other reason stays so.
+func (h *Host) AcceptRestoredQuorums(shards []GroupID) {
+	h.loop.inbox.postTask(func() {
+		for _, shard := range shards {
+			r := h.loop.replicasByID[shard]
+			if r == nil || r.snapshot.isInstalling {
+				continue
+			}
+			r.confirmation.isRestoredQuorumAccepted = true
+			if r.state.isStaleForRestoredQuorum {
+				r.logger.Warn("resuming the replica: a forced failover has accepted its restored quorum")
+				r.state.isStale, r.state.isStaleForRestoredQuorum = false, false
+				r.checkBaseline()
+				r.saveState()
+				r.publishStatus()
+			}
+		}
+	})
+}
+
+func (r *replica) awaitsPromotion() bool {
+	if r.state.isStale {
+		return r.state.isStaleForRestoredQuorum
+	}
+	return r.confirmation.isGroupBehind && r.confirmation.isBlockedByRestoredQuorum
+}
+
+// isBaselineBehind reports whether checkBaseline would stop this replica.
+func (r *replica) isBaselineBehind() bool {
+	watermark, isKnown := r.getStoredWatermark()
+	return isKnown && !r.state.baseline.isZero() && !r.state.baseline.reaches(watermark)
 }
 
 // ConfirmMembers lets a control replica with Status.AwaitsMembers be confirmed by the replies of all voters, restored or not.
@@ -97,9 +132,19 @@ func (r *replica) inheritRestoredState(voters membership) {
 
 // checkRestoredQuorum stops a replica that was confirmed before its watermarks proved to be incomplete.
 func (r *replica) checkRestoredQuorum() {
-	if r.confirmation.hasRestoredQuorum && r.loop.distrustsRestoredQuorum(r.confirmation.wasMoved) && !r.state.isStale {
+	if c := &r.confirmation; c.hasRestoredQuorum && !c.isRestoredQuorumAccepted && r.loop.distrustsRestoredQuorum(c.wasMoved) && !r.state.isStale {
 		r.logger.Error("stopping the replica: a quorum runs on restored disks, and no watermark can show that they are current")
 		r.markStale()
+		r.state.isStaleForRestoredQuorum = !r.isBaselineBehind() && r.group.host.options.GetClusterVersion() >= release.VersionRecoveryRules
+		r.saveState()
+		r.publishStatus()
+	}
+}
+
+// recheckStaleQuorum ends isStaleForRestoredQuorum if the watermark of a later start shows that the group lacks a committed entry.
+func (r *replica) recheckStaleQuorum() {
+	if r.state.isStaleForRestoredQuorum && r.isBaselineBehind() {
+		r.state.isStaleForRestoredQuorum = false
 		r.saveState()
 		r.publishStatus()
 	}

@@ -183,3 +183,46 @@ func TestRestoredReplicaBesideAnEmptyOneIsCheckedByLateWatermarks(t *testing.T) 
 		})
 	}
 }
+
+func TestAcceptedRestoredQuorumResumesOnlyIfItReachesItsWatermark(t *testing.T) {
+	for name, test := range map[string]struct{ areWatermarksLate, isBehind bool }{
+		"current":                 {},
+		"current, late watermark": {areWatermarksLate: true},
+		"behind":                  {isBehind: true},
+		"behind, late watermark":  {areWatermarksLate: true, isBehind: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 0, threeNodes, func(c *testCluster) {
+				c.verify(threeNodes...)
+				shard, watermarks := c.getGroup(node0).GetID(), Watermarks{}
+				if test.isBehind {
+					watermarks[shard] = EntryID{Term: c.getGroup(node0).GetStatus().Term, Index: 1000}
+				}
+				c.crashWhenIdle(threeNodes...)
+				c.isControlReachable, c.areWatermarksIncomplete = !test.areWatermarksLate, !test.areWatermarksLate
+				for _, node := range c.nodes {
+					node.watermarks.Merge(watermarks)
+				}
+				c.restartOnCopies(threeNodes...)
+				time.Sleep(5 * time.Second)
+				if test.areWatermarksLate {
+					for _, id := range threeNodes {
+						c.getHost(id).MarkWatermarksIncomplete()
+						c.getHost(id).ConfirmWatermarks(watermarks)
+					}
+				}
+				c.waitUntil("the replicas are stale, and AwaitsPromotion differs from isBehind", func() bool {
+					return c.hasStatus(threeNodes, func(status Status) bool { return status.IsStale && status.AwaitsPromotion != test.isBehind })
+				})
+				for _, id := range threeNodes {
+					c.getHost(id).AcceptRestoredQuorums([]GroupID{shard})
+				}
+				if test.isBehind {
+					c.expectNoLeader()
+				} else {
+					c.verify(threeNodes...)
+				}
+			})
+		})
+	}
+}

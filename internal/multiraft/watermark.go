@@ -28,6 +28,7 @@ func (l *loop) setStoredWatermarks(watermarks Watermarks) {
 	}
 	l.storedWatermarks, l.hasStoredWatermarks = watermarks, true
 	for _, replica := range l.replicas {
+		replica.recheckStaleQuorum()
 		replica.checkRestoredQuorum()
 		replica.checkBaseline()
 		replica.confirmIfPossible()
@@ -57,7 +58,7 @@ func (r *replica) checkBaseline() {
 
 // markStale ends the replica's part in Raft. The caller saves and publishes the state.
 func (r *replica) markStale() {
-	r.state.isStale = true
+	r.state.isStale, r.state.isStaleForRestoredQuorum = true, false
 	clear(r.confirmation.replies)
 	r.revokeReadLease()
 	r.raiseTerm(r.node.BasicStatus().Term + 1)

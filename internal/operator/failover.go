@@ -43,7 +43,7 @@ func (o *Operator) promoteCluster(ctx context.Context, cluster topology.Site, is
 		return nil, err
 	}
 	if configuration.GetPrimary() != cluster || configuration.Pending != nil {
-		if err := o.checkCandidate(ctx, cluster); err != nil {
+		if err := o.checkCandidate(ctx, cluster, false); err != nil {
 			return nil, err
 		}
 		if _, err := o.submitIdempotent(ctx, control.BeginEpoch{Cluster: cluster, Reason: control.ReasonFailover}); err != nil {
@@ -67,7 +67,7 @@ func describeUnfinishedPromotion(ctx context.Context, err error, cluster topolog
 // cluster is stopped, because nothing else fences it.
 func (o *Operator) ForceFailover(ctx context.Context, cluster topology.Site, options ForkOptions) (*control.Configuration, error) {
 	if configuration, err := o.promoteCluster(ctx, cluster, true); !errors.Is(err, control.ErrUnavailable) {
-		return configuration, err
+		return configuration, errors.Join(err, o.checkNoShardAwaitsPromotion(ctx, cluster))
 	}
 	o.discoverMembers(ctx)
 	if err := o.checkNotRetired(cluster, options.Unused); err != nil {
@@ -87,7 +87,7 @@ func (o *Operator) ForceFailover(ctx context.Context, cluster topology.Site, opt
 	if o.GetConfiguration().Revision <= control.InitialRevision {
 		return nil, ErrNoControlState
 	}
-	if err := o.checkCandidate(ctx, cluster); err != nil {
+	if err := o.checkCandidate(ctx, cluster, true); err != nil {
 		return nil, err
 	}
 	base, err := o.findForkBase(ctx, reachable)
@@ -122,9 +122,13 @@ func (o *Operator) ForceFailover(ctx context.Context, cluster topology.Site, opt
 }
 
 // checkCandidate returns an error if promoting cluster would serve no more shards than the other one does.
-func (o *Operator) checkCandidate(ctx context.Context, cluster topology.Site) error {
+// acceptsRestoredQuorums also counts the shards that the start of a new control group resumes.
+func (o *Operator) checkCandidate(ctx context.Context, cluster topology.Site, acceptsRestoredQuorums bool) error {
 	shardCount := o.GetConfiguration().ShardCount
 	ledCount := o.countLedShards(ctx, cluster, bootTimeout)
+	if ledCount < shardCount && acceptsRestoredQuorums {
+		ledCount += o.countShardsAwaitingPromotion(ctx, cluster)
+	}
 	if ledCount < shardCount && ledCount <= o.countLedShards(ctx, cluster.GetPeer(), probeTimeout) {
 		return fmt.Errorf("cluster %s can serve only %d of %d shards, no more than cluster %s; nothing was changed", cluster, ledCount, shardCount, cluster.GetPeer())
 	}

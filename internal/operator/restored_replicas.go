@@ -3,8 +3,10 @@ package operator
 import (
 	"context"
 	"fmt"
+	"sync"
 
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/control/placement"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/release"
@@ -32,6 +34,38 @@ func (o *Operator) countRestoredReplicas(ctx context.Context, c *control.Configu
 		}
 	}
 	return counts, nil
+}
+
+// countShardsAwaitingPromotion returns the number of shards of cluster in which the reachable replicas with multiraft.Status.AwaitsPromotion are a quorum.
+func (o *Operator) countShardsAwaitingPromotion(ctx context.Context, cluster topology.Site) int {
+	c := o.GetConfiguration()
+	if c.ClusterVersion < release.VersionRecoveryRules {
+		return 0
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	var lock sync.Mutex
+	counts := restoredReplicas{}
+	controlrpc.CallNodes(c.ListNodeIDs(cluster), func(node topology.NodeID) error {
+		inventory, err := o.GetInventory(ctx, node)
+		lock.Lock()
+		defer lock.Unlock()
+		for group, status := range inventory.Statuses {
+			if status.AwaitsPromotion {
+				counts[group]++
+			}
+		}
+		return err
+	})
+	return len(counts.listRestoredQuorums())
+}
+
+// checkNoShardAwaitsPromotion returns an error if cluster has shards that only a new control group would promote.
+func (o *Operator) checkNoShardAwaitsPromotion(ctx context.Context, cluster topology.Site) error {
+	if shardCount := o.countShardsAwaitingPromotion(ctx, cluster); shardCount > 0 {
+		return fmt.Errorf(`%d shards of cluster %s are stale on restored disks, and the control group has a leader; run "epochstore shard restore", or stop the witness and cluster %s and repeat this command`, shardCount, cluster, cluster.GetPeer())
+	}
+	return nil
 }
 
 // listRestoredQuorums returns the shards in which the restored replicas are a quorum.

@@ -74,7 +74,7 @@ var definitions = []definition{
 	{ControlChangesLost, Critical, 0, "The control group has lost changes to buckets, policies or keys",
 		"Its voters started on snapshots while the named nodes were down. Repeat the revocations and other changes that the kept copy shows, check the objects of every bucket created since, and then delete that copy."},
 	{DiskRestored, Warning, 5 * time.Minute, "Replicas on restored disks are not yet verified",
-		`Start every stopped node. If the control group cannot wait for one, run "epochstore control recover". After a forced failover or a recovery, start the nodes on their original disks, or run "epochstore shard restore" with --write-off.`},
+		`Start every stopped node. If the control group cannot wait for one, run "epochstore control recover". If a shard has two restored replicas, start the nodes on their original disks, or run "epochstore shard restore".`},
 	{NoPrimary, Critical, 30 * time.Second, "No node accepts writes",
 		`Restore cluster {site}, or promote the standby with "epochstore failover --to {peer}".`},
 	{EpochPending, Critical, 30 * time.Second, "Writes wait for cluster {site} to become primary",

@@ -90,6 +90,7 @@ type LocalReplicas interface {
 	ConfirmVoterMarks(stored multiraft.VoterMarks)
 	AllowMovedDisks()
 	MarkWatermarksIncomplete()
+	AcceptRestoredQuorums(shards []multiraft.GroupID)
 	SkipWatermarks()
 	SetNewShards(shards []multiraft.GroupID)
 }

@@ -40,6 +40,7 @@ func (c *Client) renewLeases(ctx context.Context) {
 		}
 	}
 	areWatermarksConfirmed := false
+	var acceptedGeneration uint32
 	for ctx.Err() == nil {
 		if c.isSuperseded() {
 			waitForRenewal()
@@ -87,6 +88,10 @@ func (c *Client) renewLeases(ctx context.Context) {
 			c.replicas.ConfirmWatermarks(answer.response.StoredWatermarks)
 			c.goroutines.Go(func() { c.confirmVoterMarks(ctx, answer.response.VoterMarks) })
 			areWatermarksConfirmed = true
+		}
+		if known := c.GetConfiguration(); areWatermarksConfirmed && known.GetGeneration() != acceptedGeneration && c.isPromotedOnRestoredDisks() {
+			c.replicas.AcceptRestoredQuorums(known.ListRestoredShards())
+			acceptedGeneration = known.GetGeneration()
 		}
 		if c.extendLease(&answer); answer.response.Configuration != nil {
 			c.renewal.Store(&answer)

@@ -41,6 +41,7 @@ time, so its names and figures may be out of date. The [manual](../README.md#doc
 | [customer-keys](customer-keys.md) | SSE-C at the gateway, with the envelope in the content register |
 | [object-lock](object-lock.md) | Locks that no merge can weaken |
 | [cost-of-the-rules](cost-of-the-rules.md) | What held copies and replaced state cost a drain |
+| [cost-of-version-5](cost-of-version-5.md) | What the fixes of cluster version 5 cost a failback |
 
 ## Latency and scheduling
 
@@ -225,6 +226,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [record-24](bug-record-24.md) | HANG | not reproduced | none |
 | [record-25](bug-record-25.md) | HANG | not reproduced | none |
 | [record-8](bug-record-8.md) | HANG | not reproduced | none |
+| [followup11-02](bug-followup11-02.md) | LOSS | fixed | `TestPipedChangesFromNowResumeWithinTheirFirstPage` (test/scenario) |
 | [clients11-02](bug-clients11-02.md) | LOSS | fixed | `TestWriteOffImportsAgainAKeyWhoseNoncurrentVersionWasRemoved` (test/migration), `TestComparisonAccountsForEveryAbsentVersion` (internal/importer) |
 | [connectors-01](bug-connectors-01.md) | LOSS | fixed | `TestRestoredShardsKeepTheTombstonesOfAnImport` (test/migration) |
 | [connectors-05](bug-connectors-05.md) | LOSS | fixed | `TestPipedChangesResumeAfterWhatTheConsumerHasApplied` (test/scenario) |
@@ -335,6 +337,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [undo7-03](bug-undo7-03.md) | LOSS | fixed | `TestUndoThatFillsTheDisksEvictsNoneOfItsSources`, `TestUndoPausesTheEvictionForALimitedTime` (test/simulation) |
 | [units-07](bug-units-07.md) | LOSS | fixed | `TestReplay` (test/keysearch) |
 | [votes7-02](bug-votes7-02.md) | LOSS | fixed | `TestControlVotersAreNotConfirmedUnderTheMembershipOfTheirCheckpoint` (internal/multiraft) |
+| [followup11-01](bug-followup11-01.md) | SECURITY | fixed | `TestRequestedNameIsNoAliasOfAnotherKey` (internal/importer) |
 | [K-11](bug-K-11.md) | SECURITY | fixed | `TestLateBodyGetsNoAccessThatALaterOfferHasRemoved`, `TestRemovalUncoversNoVersionBeneathAMissingUpload`, `TestSearch` (test/keysearch), `TestRebuiltClusterRefusesTheContentThatALostUploadReplaced` (test/simulation) |
 | [import11-02](bug-import11-02.md) | SECURITY | fixed | `TestRequestedNameIsNoAliasOfAnotherKey` (internal/importer) |
 | [operator11-02](bug-operator11-02.md) | SECURITY | fixed | `TestRestoredShardErasesPurgedNamesFromItsFeed` (test/simulation) |

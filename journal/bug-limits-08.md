@@ -24,3 +24,6 @@ On a saturated machine the original script passed without the fix too. These var
 Five tests evicted copies of a few bytes from disks that lacked 100 MiB or more, or while uploads still fitted. They now use a shortage that the copies can end, and the test above asserts that the old conditions evict nothing.
 
 **Independent test.** Aborted and oversized uploads to the primary, and the replaced videos of limits-07, cost no held copy, but an object that cannot fit on the standby evicts all of its copies: see [space11-02](bug-space11-02.md).
+
+**A changed test.** The full-disk tests of test/storage fill a cluster until each client gets 507, and failed on any other error. One run got the new `SlowDown` first. They now repeat a write that gets
+exactly that refusal, for at most the test timeout, and must still end in 507.

@@ -24,8 +24,7 @@ const (
 	testChangesPerHotKey = 4
 	// The new primary gets one write per testChangesPerUserWrite changes before the drain, and one more during it.
 	testChangesPerUserWrite = 32
-	testBatchLength         = 128 // These two are the limits of package replication.
-	testUnitRowLimit        = 32
+	testBatchLength         = 128 // The limit of package replication.
 )
 
 // testSite is one node of a cluster in BenchmarkFailback.

@@ -11,6 +11,9 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
+// testUnitRowLimit is the limit of package replication.
+const testUnitRowLimit = 32
+
 // newImportWrite returns the import of a version and a delete marker above it.
 func newImportWrite(key object.Key) *Write {
 	return &Write{Operation: OperationImport, Key: key, Versioning: VersioningEnabled, Revision: 5, Imported: []object.Record{

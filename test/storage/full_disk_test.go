@@ -9,10 +9,12 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/tags"
 
+	"github.com/epochstore/epochstore/internal/testutil/testcluster"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -20,6 +22,12 @@ const smallDiskBytes = 96 << 20
 
 func isInsufficientStorage(err error) bool {
 	return minio.ToErrorResponse(err).StatusCode == http.StatusInsufficientStorage
+}
+
+// isFreeingSpace reports whether err is the SlowDown that precedes a 507 while a nearly full disk has garbage. The write has waited for seconds.
+func isFreeingSpace(err error) bool {
+	response := minio.ToErrorResponse(err)
+	return response.Code == "SlowDown" && strings.Contains(response.Message, "are freeing space")
 }
 
 // writeUntilRefused calls write from concurrent clients, with indexes below limit, until each gets a 507. It returns the accepted indexes.
@@ -30,7 +38,11 @@ func (f *fixture) writeUntilRefused(limit int, write func(index int) error) (acc
 	for range 16 {
 		clients.Go(func() {
 			for index := int(issuedCount.Add(1)) - 1; index < limit; index = int(issuedCount.Add(1)) - 1 {
-				if err := write(index); err != nil {
+				err := write(index)
+				for deadline := time.Now().Add(testcluster.Timeout); isFreeingSpace(err) && time.Now().Before(deadline); {
+					err = write(index)
+				}
+				if err != nil {
 					if !isInsufficientStorage(err) {
 						f.t.Errorf("write %d: %v", index, err)
 					}

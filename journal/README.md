@@ -236,6 +236,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [import11-03](bug-import11-03.md) | LOSS | fixed | `TestNoTombstoneMergesAheadOfAnImportedKey` (internal/shard) |
 | [limits-08](bug-limits-08.md) | LOSS | fixed | `TestBurstOfOverwritesGetsNo507AndEvictsNoHeldCopy`, `TestLowSpaceKeepsHeldCopiesThatCannotRelieveIt` (test/simulation) |
 | [operator11-01](bug-operator11-01.md) | LOSS | fixed | `TestStandbyOnBackupsGetsTheWritesOfItsLastSecond`, `TestPrimaryAndWitnessOnBackupsServeNothingWithoutAWriteOff` (test/simulation) |
+| [last11-01](bug-last11-01.md) | LOSS | fixed | `TestGracefulRestartDoesNotTurnABackupIntoAMove` (test/simulation) |
 | [operator11-03](bug-operator11-03.md) | LOSS | fixed | `TestMergeOfAnEarlierShardRestoreKeepsTheWritesOfTheForcedCluster` (test/simulation) |
 | [operator11-04](bug-operator11-04.md) | LOSS | fixed | `TestClusterForcedOnBackupsFromBeforeARecoveryKeepsItsNewKeys` (test/simulation) |
 | [outside-01](bug-outside-01.md) | LOSS | fixed | `TestListingsReturnEveryEntryOfADeviatingSourceInOrder`, `TestComparisonFindsKeysThatTheListingOfVersionsOmits` (internal/importer) |

@@ -24,3 +24,4 @@ if the originals failed within a second of their next start, or the control vote
 **Changed tests.** Five tests in restored_files_test.go and restart_evidence_test.go expected a restored quorum to serve. They now restore those shards first, and keep their other assertions.
 
 **Independent test.** The original case passes for either cluster, a whole deployment on copies returned with its unshipped writes, open upload and retained copies, and the five changed tests are as strict, but the fix introduced [backups11-01](bug-backups11-01.md).
+A later test moved a whole deployment, also after `dev down`, and lost nothing, but a graceful restart let a backup pass for a move: see [last11-01](bug-last11-01.md).

@@ -12,7 +12,9 @@ import (
 // recordGracefulStop runs after the Raft loop has ended. It skips the replicas whose disks may be old.
 func (l *loop) recordGracefulStop() {
 	for _, r := range l.replicas {
-		if c := &r.confirmation; c.isConfirmed && !r.isRecovering() && !r.state.isDamaged && !r.log.getLast().isBefore(c.voteFloor) {
+		c := &r.confirmation
+		isUnverifiedBackup := r.state.isRestored && c.hasRestoredQuorum && !c.wasMoved // The record would make its next start a move.
+		if c.isConfirmed && !isUnverifiedBackup && !r.isRecovering() && !r.state.isDamaged && !r.log.getLast().isBefore(c.voteFloor) {
 			r.state.hasStoppedGracefully = true
 			l.records.writeState(r)
 		}

@@ -76,3 +76,25 @@ func TestMovedDeploymentServesWithoutARestore(t *testing.T) {
 		})
 	})
 }
+
+// Without the control group, the replicas confirm each other before any watermark can show that their quorum is restored.
+func TestGracefulRestartDoesNotTurnABackupIntoAMove(t *testing.T) {
+	runBucketTest(t, func(f bucketFixture) {
+		const a, b = topology.ClusterA, topology.ClusterB
+		f.putResource("before", "", "content")
+		restoreFiles := f.backUpFiles(b)
+		upload := makeRequest(http.MethodPut, "last", "x-epochstore-durability=both-clusters", "content")
+		f.requireResponseHeaders(a, upload, http.StatusOK, replicationStatusHeader, "COMPLETED")
+		restoreFiles()
+		f.stopRunningMachines()
+		for _, m := range f.listMachines(b) {
+			m.start()
+		}
+		time.Sleep(2 * pastLease)
+		f.copyAfterShutdown()
+		f.startStoppedMachines()
+		f.restoreStaleShards(b)
+		require.Value(f.operator.Switchover(newRecoveryContext(f.t), b))
+		require.NoError(f.t, f.checkStatusAfterDrain("last", http.StatusOK))
+	})
+}

@@ -5,6 +5,7 @@ package storage
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -116,7 +117,14 @@ func TestTagEditsDoNotUseUpTheReserve(t *testing.T) {
 		t.Fatalf("all %d edits were accepted", limit)
 	}
 	f.RestartWithDiskCapacity(smallDiskBytes / 2)
-	if deleted := f.writeUntilRefused(len(tagged), f.deleteObject); len(deleted) != len(tagged) {
+	deleteUnthrottled := func(index int) error {
+		err := f.deleteObject(index)
+		if isFreeingSpace(err) && slices.Contains(tagged, index) { // Only an object under 1 KiB may wait for the collection of tombstones.
+			t.Errorf("delete %d, which frees space: %v", index, err)
+		}
+		return err
+	}
+	if deleted := f.writeUntilRefused(len(tagged), deleteUnthrottled); len(deleted) != len(tagged) {
 		t.Fatalf("%d of %d deletes were accepted", len(deleted), len(tagged))
 	}
 	f.waitUntilUploadShips()

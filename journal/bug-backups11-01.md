@@ -22,3 +22,5 @@ While the control group has a leader, `failover --force` now fails and says to s
 On real processes, with copies of killed nodes, the forced cluster served again in all three cases, one run each. Copies of gracefully stopped nodes now count as a move and need no force.
 
 **Limits.** It needs cluster version 5, which records the shards. A shard with one restored and one empty replica is not resumed. Both still need `shard restore`.
+
+**Independent test.** A primary that was stale on copies was forced, took writes, was killed and merged with the returning sites, and both clusters had every object.

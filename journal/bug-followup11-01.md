@@ -12,3 +12,5 @@ Both became keys of the bucket. Only keys that end in a slash were exposed.
 **Cause.** MinIO stores the trailing slash of a key as that suffix, and HeadObject accepts either name.
 
 **Fix.** Such a name exists only if it is listed. The case passes on separate processes.
+
+**Independent test.** The original case passes against MinIO.

@@ -12,3 +12,5 @@ Nothing was skipped if the first request had ended without an event. [connectors
 **Cause.** Into a pipe, the command stored no cursor for a first page with events, so the restart began at a later `now`.
 
 **Fix.** The command first requests a cursor without waiting, stores it, and prints only what follows it. The case passes on separate processes.
+
+**Independent test.** The original case skipped none of 63 events.

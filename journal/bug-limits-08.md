@@ -27,3 +27,4 @@ Five tests evicted copies of a few bytes from disks that lacked 100 MiB or more,
 
 **A changed test.** The full-disk tests of test/storage fill a cluster until each client gets 507, and failed on any other error. One run got the new `SlowDown` first. They now repeat a write that gets
 exactly that refusal, for at most the test timeout, and must still end in 507.
+A review found that as strict for uploads, but it also repeated the deletes that free space, so the test now fails if one of those is throttled.

@@ -19,3 +19,5 @@ The wait does not grow, so a lasting failure still moves the leader within 30 s.
 The same fault then caused 26 changes in the first 60 s and none in the next 180 s. A run of 120 s had 34, and none in its last 30 s. No write failed. The cases of quorum-02 shipped their backlogs in 3.2 and 4.2 s, and that of quorum-03 passed.
 
 **Rejected.** Counting a recovered link as failed for longer would favor a node that has just restarted, since it remembers no failure.
+
+**Independent test.** With 30% loss, leaders changed 28 times in the first 45 s and not in the next 45 s, and no write failed or was lost.

@@ -183,6 +183,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [limits-05](bug-limits-05.md) | HANG | open, apart from the refusals | `TestFullFollowerThatCannotCatchUpRefusesNoUpload` (test/simulation), `TestImportReplacesRowsThatFillTheDisk` (internal/storage/rowstore) |
 | [ci-22](bug-ci-22.md) | HANG | open | `TestControlLeaderIsElectedIfThePrimaryFailsJustAfterAVoterReturns` (test/simulation) |
 | [ci-23](bug-ci-23.md) | HANG | open | `TestControlLeaderIsElectedIfTheWitnessRestartsInAPartitionThatBeganWithTheLossOfACluster` (test/simulation) |
+| [space11-03](bug-space11-03.md) | PROMISE | open | none that fails reliably |
 | [connectors-02](bug-connectors-02.md) | PROMISE | open | `TestPendingNotificationSurvivesTheDeletionOfItsBucket` (test/scenario) |
 | [outside-07](bug-outside-07.md) | PROMISE | open | `TestWholeObjectIsNotTakenForOneOfItsParts` (internal/importer) |
 | [outside-12](bug-outside-12.md) | PROMISE | open | `TestEmptyStorageClassSelectsTheDefault` (test/simulation) |

@@ -129,3 +129,16 @@ func TestRestartsDoNotExtendTheLogForAbsentFollower(t *testing.T) {
 		c.requireBoundedLog(node1, 2*retainedCheckpoints)
 	})
 }
+
+func TestIdleNodeReleasesSegmentsOfAbsentFollower(t *testing.T) {
+	runCluster(t, 0, threeNodes, func(c *testCluster) {
+		c.verify(threeNodes...)
+		c.crash(node2)
+		c.writeCheckpoints(1)
+		time.Sleep(time.Duration((retainedCheckpoints+3)*checkpointTicks) * tickInterval)
+		options := c.getHost(node0).options
+		if floor, active := options.Store.GetRetentionFloor(), options.Log.GetActiveSegment(); floor != active {
+			t.Errorf("the retention floor is segment %d, expected the active segment %d", floor, active)
+		}
+	})
+}

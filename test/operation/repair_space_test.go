@@ -3,11 +3,13 @@
 package operation
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/storage/compaction"
+	"github.com/minio/minio-go/v7"
+
 	"github.com/epochstore/epochstore/internal/testutil/testcluster"
 	"github.com/epochstore/epochstore/internal/tools/devcluster"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -23,31 +25,45 @@ func TestRepairLeavesNearlyFullDisksWritable(t *testing.T) {
 			body := strings.Repeat("x", 48<<10)
 			onA.putObjects(expected, "photo", 800, body)
 			cluster.WaitUntilDrained()
-			if packAgeSeconds > 1 {
-				// The uploads have made a compaction cycle due, and no counter shows one that frees nothing. The lost node's
-				// successors pack their shards, after which that cycle would free the space for a replica.
-				time.Sleep(3 * compaction.PollInterval)
-			}
 			for _, node := range cluster.ListNodes(a) {
 				disk := cluster.GetFileSystem(node)
 				disk.Faults.SetCapacity(disk.MeasureUsage() * 100 / 71) // 85% of what the reserve leaves.
 			}
-			replicaCount := getMember(cluster, lost).ReplicaCount
 			cluster.RunCommand("settings", "--repair-delay", "5s")
 			cluster.KillNode(lost)
 			time.Sleep(12 * time.Second)
-			if packAgeSeconds > 1 { // Replicas without bodies are small enough to move.
-				expectOutput(t, cluster.RunCommand("status"), "no space for another replica")
-				if count := getMember(cluster, lost).ReplicaCount; count != replicaCount {
-					t.Errorf("the lost node has %d replicas, expected %d", count, replicaCount)
-				}
+			putObjects := onA.putObjects
+			if packAgeSeconds > 1 {
+				// Logs that fill their disks are packed at any age, and a replica moves once that has freed its space.
+				putObjects = onA.putObjectsWhileFreeingSpace
+				cluster.WaitUntil("repair has ended or status names the lack of space", func() bool {
+					return getMember(cluster, lost).ReplicaCount == 0 || strings.Contains(cluster.RunCommand("status"), "no space for another replica")
+				})
 			}
-			onA.putObjects(expected, "during", 10, body)
+			putObjects(expected, "during", 10, body)
 
 			cluster.BootCluster(a)
 			cluster.WaitUntilHealthy()
-			onA.putObjects(expected, "after", 20, body)
+			putObjects(expected, "after", 20, body)
 			onA.expectObjects(expected)
 		})
 	}
+}
+
+// putObjectsWhileFreeingSpace is putObjects, but repeats an upload that gets the SlowDown of disks that are freeing space.
+func (c bucketClient) putObjectsWhileFreeingSpace(expected map[string]string, prefix string, count int, body string) {
+	c.t.Helper()
+	startedAt := time.Now()
+	for index := range count {
+		key := fmt.Sprint(prefix, index)
+		expected[key] = key + body
+		for {
+			_, err := c.client.PutObject(c.t.Context(), objectBucket, key, strings.NewReader(expected[key]), int64(len(expected[key])), minio.PutObjectOptions{})
+			if err == nil || !strings.Contains(err.Error(), "freeing space") || time.Since(startedAt) > testcluster.Timeout {
+				c.RequireNoError(err)
+				break
+			}
+		}
+	}
+	c.t.Logf("%d uploads took %v", count, time.Since(startedAt))
 }

@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: a review of the real-process tests, with paused nodes and slowed background tasks
 - Test: `TestAutomaticFailover`, `TestRepairLeavesNearlyFullDisksWritable` (test/operation), `TestCutLinkLooksTheSameFromEverySite` (test/monitoring)
-- Cost: the repair test takes 3 s longer
+- Cost: none
 
 None of these has failed in CI. Each was a fault of the test, and the product is unchanged.
 
@@ -14,6 +14,7 @@ With the record delayed by 6 s, both cases timed out. The test now waits for the
 **Repair** must move no replica to a nearly full disk. But the lost node's successors pack their shards, and the uploads have left a compaction cycle due.
 A cycle that runs after the packing frees enough space, and a replica then rightly moves. With the compactor polling every 4 s instead of every second, the test failed 1 of 6 runs.
 It now waits for three polls before it limits the disks, and passed 6 of 6 such runs. That is a fixed wait, because no counter shows a cycle that frees nothing.
+The wait was removed with [space11-03](bug-space11-03.md), since such a disk now starts a cycle at once.
 
 **The console** rewords a backlog while one shard is slow to report, which ends a selection in that sentence. With nodes paused for 0.6 s, the check of the selection failed.
 It now repeats if, and only if, the sentence was reworded meanwhile. It passed 12 of 12 runs with pauses, and still fails if the page replaces whole texts.

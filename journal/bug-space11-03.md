@@ -1,4 +1,4 @@
-# space11-03: after the loss of a node, uploads to nearly full disks can get SlowDown for half a minute
+# space11-03: after the loss of a node, uploads to nearly full disks can get SlowDown
 
 - Class: PROMISE
 - State: open
@@ -7,11 +7,14 @@
 
 Four nodes have disks of 69 MB that are 71% full, mostly with bodies in the log. One is killed, and repair begins. Uploads then get "the disks of the shard are freeing space". Nothing is lost.
 
-**One cause, fixed.** A checkpoint keeps segments for an absent follower, and only a later checkpoint releases them. None was due once all retained replay starts had reached the active segment, so the
-copy of a repaired replica counted as garbage for 30 s. Now such a checkpoint makes the next one due. `TestIdleNodeReleasesSegmentsOfAbsentFollower` (internal/multiraft) fails without that.
+**Cause.** A checkpoint keeps segments for an absent follower or a snapshot, and only a later checkpoint releases them. None was due once all retained replay starts had reached the active segment, so the
+copy of a repaired replica counted as garbage for 30 s. Now a checkpoint that keeps earlier segments makes the next one due. `TestIdleNodeReleasesSegmentsOfAbsentFollower` (internal/multiraft) fails without that.
+A first fix covered only the saved replay start. With it, a batch of uploads still took 21 to 41 s in 3 of 19 runs, and a trace showed the retention floor 31 segments behind.
 
-**Open.** Afterwards, ten uploads took at most 2.3 s in 8 of 9 runs, and 37 s in the other. That cause is not known, and no test reproduces it reliably.
+**Open.** Segments stay for an absent follower for eight checkpoints, which take 4 s while uploads wait, so a client can still get this SlowDown. The test of 5a4f9e05 allowed none. No test reproduces it reliably.
 
-**The test is weaker.** It required that no replica moves and that no upload is refused. Now a log that fills its disk is packed and compacted at once, which frees the space for a replica in some runs.
-So the test requires that repair ends or that `status` names the lack of space, and repeats an upload that gets this one SlowDown. Any other error fails it. The rule for moves has its own tests in internal/control/coordinator/repair_test.go.
-Limiting the disks after the kill, and larger disks with another file on them, both failed to keep the bodies in the log. Replicas that consist of index rows might restore the first requirement. This change has had no second reader.
+**The tests.** `TestRepairLeavesNearlyFullDisksWritable` required that no replica moves, that `status` names the lack of space, and that no upload is refused. Now a log that fills its disk is packed and compacted at once, which frees the space for a replica in some runs.
+Its case with bodies in the log therefore checks only that the uploads succeed. During the repair and after the node's return, it repeats this one SlowDown for up to two minutes. That is weaker.
+
+A second reader rejected that as a replacement, because no test then required that real disk usage blocks a move. `TestRepairMovesNoReplicaToDisksWithoutSpace` now has all three requirements, on a log of one segment that nothing can free. It passed 14 of 14 runs. The second reader has not seen it.
+Limiting the disks after the kill, and larger disks with another file on them, both failed to keep the bodies in the log.

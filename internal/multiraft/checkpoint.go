@@ -33,8 +33,8 @@ type checkpointer struct {
 	lastTick    int
 	// replayStarts holds the replay starts of the latest checkpoints, oldest first.
 	replayStarts []uint32
-	// isPeerStartSaved says that the latest checkpoint kept earlier segments for a peer. Only another checkpoint releases them.
-	isPeerStartSaved bool
+	// retainsForPeers says that the latest checkpoint kept segments before its replay start. Only another checkpoint releases them.
+	retainsForPeers bool
 }
 
 func loadReplayStart(log *segmentlog.Log, store *rowstore.Store) (uint32, error) {
@@ -69,7 +69,7 @@ func (l *loop) isCheckpointDue() bool {
 		return false
 	}
 	// An idle node checkpoints until it retains nothing before its active segment.
-	retainsSegments := c.isPeerStartSaved || c.replayStarts[0] < records.log.GetActiveSegment()
+	retainsSegments := c.retainsForPeers || c.replayStarts[0] < records.log.GetActiveSegment()
 	if elapsedTicks >= checkpointTicks {
 		return retainsSegments || records.writtenBytes > 0
 	}
@@ -123,7 +123,7 @@ func saveReplayStart(store *rowstore.Store, segment uint32) error {
 // finishCheckpoint truncates the replicas' logs and releases the segments that they no longer need.
 func (l *loop) finishCheckpoint(replayStart, savedStart uint32) {
 	c := &l.checkpointer
-	c.isRunning, c.isPeerStartSaved = false, savedStart < replayStart
+	c.isRunning = false
 	c.replayStarts = append(c.replayStarts, replayStart)
 	c.replayStarts = c.replayStarts[max(0, len(c.replayStarts)-retainedCheckpoints):]
 	retentionFloor := savedStart
@@ -133,6 +133,7 @@ func (l *loop) finishCheckpoint(replayStart, savedStart uint32) {
 			retentionFloor = min(retentionFloor, replica.log.entries[0].location.Segment)
 		}
 	}
+	c.retainsForPeers = retentionFloor < replayStart
 	l.host.options.Store.SetRetentionFloor(retentionFloor)
 	l.host.counters.checkpoints.Add(1)
 }

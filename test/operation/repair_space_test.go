@@ -36,9 +36,6 @@ func TestRepairLeavesNearlyFullDisksWritable(t *testing.T) {
 			if packAgeSeconds > 1 {
 				// Logs that fill their disks are packed at any age, and a replica moves once that has freed its space.
 				putObjects = onA.putObjectsWhileFreeingSpace
-				cluster.WaitUntil("repair has ended or status names the lack of space", func() bool {
-					return getMember(cluster, lost).ReplicaCount == 0 || strings.Contains(cluster.RunCommand("status"), "no space for another replica")
-				})
 			}
 			putObjects(expected, "during", 10, body)
 
@@ -48,6 +45,36 @@ func TestRepairLeavesNearlyFullDisksWritable(t *testing.T) {
 			onA.expectObjects(expected)
 		})
 	}
+}
+
+func TestRepairMovesNoReplicaToDisksWithoutSpace(t *testing.T) {
+	t.Parallel()
+	// The log is a single segment, which no task can free. Its 58 MB make a replica and the headroom take 17 MB.
+	const segmentSize, freeBytes = 64 << 20, 14 << 20
+	cluster := testcluster.Start(t, devcluster.Options{NodeCount: 4, SegmentSize: segmentSize, PackAgeSeconds: 1})
+	onA, expected, lost := createObjectBucket(t, cluster), map[string]string{}, topology.NewNodeID(a, 3)
+	body := strings.Repeat("x", 48<<10)
+	onA.putObjects(expected, "photo", 1600, body)
+	cluster.WaitUntilDrained()
+	time.Sleep(6 * time.Second) // Packing takes its space before the disks are measured.
+	for _, node := range cluster.ListNodes(a) {
+		disk := cluster.GetFileSystem(node)
+		disk.Faults.SetCapacity((disk.MeasureUsage() + freeBytes) * 6 / 5) // The reserve is a sixth.
+	}
+	replicaCount := getMember(cluster, lost).ReplicaCount
+	cluster.RunCommand("settings", "--repair-delay", "5s")
+	cluster.KillNode(lost)
+	time.Sleep(12 * time.Second)
+	expectOutput(t, cluster.RunCommand("status"), "no space for another replica")
+	if count := getMember(cluster, lost).ReplicaCount; count != replicaCount {
+		t.Errorf("the lost node has %d replicas, expected %d", count, replicaCount)
+	}
+	onA.putObjects(expected, "during", 10, body)
+
+	cluster.BootCluster(a)
+	cluster.WaitUntilHealthy()
+	onA.putObjects(expected, "after", 20, body)
+	onA.expectObjects(expected)
 }
 
 // putObjectsWhileFreeingSpace is putObjects, but repeats an upload that gets the SlowDown of disks that are freeing space.

@@ -16,5 +16,5 @@ A first fix covered only the saved replay start. With it, a batch of uploads sti
 **The tests.** `TestRepairLeavesNearlyFullDisksWritable` required that no replica moves, that `status` names the lack of space, and that no upload is refused. Now a log that fills its disk is packed and compacted at once, which frees the space for a replica in some runs.
 Its case with bodies in the log therefore checks only that the uploads succeed. During the repair and after the node's return, it repeats this one SlowDown for up to two minutes. That is weaker.
 
-A second reader rejected that as a replacement, because no test then required that real disk usage blocks a move. `TestRepairMovesNoReplicaToDisksWithoutSpace` now has all three requirements, on a log of one segment that nothing can free. It passed 14 of 14 runs. The second reader has not seen it.
+A second reader rejected that as a replacement, because no test then required that real disk usage blocks a move. `TestRepairMovesNoReplicaToDisksWithoutSpace` now has all three requirements, on a log of one segment that nothing can free. It passed 14 of 14 runs, and fails if a node overstates its free space. The second reader has not seen it.
 Limiting the disks after the kill, and larger disks with another file on them, both failed to keep the bodies in the log.

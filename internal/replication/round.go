@@ -84,7 +84,9 @@ func (w *worker) runOfferPipeline(ctx context.Context) {
 func (w *worker) runRound(ctx context.Context, window *batchWindow) (isCopying bool, err error) {
 	copyCommand, err := w.Shard.PlanCopy(uint64(w.identity.ReceiverIncarnation), copyBatchLength)
 	if copyCommand != nil && err == nil && copyCommand.IsLast {
-		err = w.copyPurgeHistory(ctx)
+		if err = w.copyPurgeHistory(ctx); err == nil {
+			err = w.copyDateBound(ctx)
+		}
 	}
 	if copyCommand != nil && err == nil {
 		copyCommand.WritesOffCeilings = w.tracksKnownChanges()

@@ -112,6 +112,7 @@ func Start(options Options) *Service {
 	s.registerHandler(methodStageChunk, (*worker).stageChunk)
 	s.registerHandler(methodGetFilter, (*worker).serveFilter)
 	s.registerHandler(methodMergePurges, (*worker).mergePurgeHistory)
+	s.registerHandler(methodMergeDateBound, (*worker).mergeDateBound)
 	s.registerHandler(methodAdoptUpload, (*worker).adoptUpload)
 	s.registerHandler(methodReservePack, (*worker).serveReservation)
 	s.registerHandler(methodPackCommand, (*worker).servePackCommand)

@@ -88,6 +88,8 @@ const (
 	kindRecordDeliveries commandKind = 120
 
 	kindReleaseFeedEntries commandKind = 115
+
+	kindMergeDateBound commandKind = 150
 )
 
 func (*Write) getKind() commandKind                 { return kindWrite }
@@ -131,6 +133,7 @@ func (*FinishErasure) getKind() commandKind         { return kindFinishErasure }
 func (*ExpireObjects) getKind() commandKind         { return kindExpireObjects }
 func (*DeleteRetained) getKind() commandKind        { return kindDeleteRetained }
 func (*MergePurgeHistory) getKind() commandKind     { return kindMergePurgeHistory }
+func (*MergeDateBound) getKind() commandKind        { return kindMergeDateBound }
 func (*AdoptUpload) getKind() commandKind           { return kindAdoptUpload }
 func (*EraseDrainedKeys) getKind() commandKind      { return kindEraseDrainedKeys }
 func (*IndexLifetimes) getKind() commandKind        { return kindIndexLifetimes }
@@ -184,6 +187,7 @@ var commandConstructors = [...]func() Command{
 	kindExpireObjects:         func() Command { return new(ExpireObjects) },
 	kindDeleteRetained:        func() Command { return new(DeleteRetained) },
 	kindMergePurgeHistory:     func() Command { return new(MergePurgeHistory) },
+	kindMergeDateBound:        func() Command { return new(MergeDateBound) },
 	kindAdoptUpload:           func() Command { return new(AdoptUpload) },
 	kindEraseDrainedKeys:      func() Command { return new(EraseDrainedKeys) },
 	kindIndexLifetimes:        func() Command { return new(IndexLifetimes) },

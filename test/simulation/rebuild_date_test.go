@@ -1,14 +1,12 @@
 package simulation
 
 import (
-	"fmt"
 	"net/http"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
-	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/tools/s3client"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -32,10 +30,8 @@ func TestRestoredShardDatesContentAfterItsDeletedPredecessor(t *testing.T) {
 		require.NoError(t, f.waitForCopy(recoveryTimeout))
 		require.Value(f.operator.Switchover(newRecoveryContext(t), topology.ClusterB))
 
-		var violation error
 		if secondDate := f.putDatedObject("key"); !secondDate.After(firstDate) {
-			violation = fmt.Errorf("the second content has Last-Modified %v, expected a later one than %v of the first", secondDate, firstDate)
+			t.Errorf("the second content has Last-Modified %v, expected a later one than %v of the first", secondDate, firstDate)
 		}
-		knownbug.ExpectFailure(t, "core11-02", violation)
 	})
 }

@@ -1,13 +1,11 @@
 package simulation
 
 import (
-	"fmt"
 	"net/http"
 	"testing"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/tools/chaos"
 	"github.com/epochstore/epochstore/internal/tools/s3client"
@@ -15,7 +13,6 @@ import (
 )
 
 func TestInventoryShowsNoGrantThatTheAccessCeilingRefuses(t *testing.T) {
-	var violation error
 	runFeedTest(t, func(f versionFixture) {
 		const a, b = topology.ClusterA, topology.ClusterB
 		f.putWithACL(a, s3client.Request{Key: "photo"}, "public-read")
@@ -33,15 +30,17 @@ func TestInventoryShowsNoGrantThatTheAccessCeilingRefuses(t *testing.T) {
 		}
 		f.cutRoutes(isBetweenClusters)
 		f.requireOtherUserStatus("photo", "", http.StatusForbidden)
-		for cursor, start, isTruncated := "", "inventory", true; isTruncated; start = "" {
-			page := f.readChanges(b, "start", start, "cursor", cursor)
-			cursor, isTruncated = page.Cursor, page.IsTruncated
-			for _, event := range page.Events {
-				if len(event.Grants) > 0 {
-					violation = fmt.Errorf("the inventory has the grants %v for a key whose read is refused, expected none", event.Grants)
+		f.putResource("photo", "tagging=", "<Tagging><TagSet><Tag><Key>album</Key><Value>summer</Value></Tag></TagSet></Tagging>")
+		for _, first := range []string{"inventory", "oldest"} {
+			for cursor, start, isTruncated := "", first, true; isTruncated; start = "" {
+				page := f.readChanges(b, "start", start, "cursor", cursor)
+				cursor, isTruncated = page.Cursor, page.IsTruncated
+				for _, event := range page.Events {
+					if len(event.Grants) > 0 {
+						f.t.Errorf("the %s event has the grants %v for a key whose read is refused, expected none", event.Kind, event.Grants)
+					}
 				}
 			}
 		}
 	})
-	knownbug.ExpectFailure(t, "feed11-04", violation)
 }

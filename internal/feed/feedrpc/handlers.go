@@ -52,8 +52,18 @@ func ReadBatch(replica *shard.Shard, query *feed.Query) (batch feed.Batch, err e
 	if err == nil && query.IsVersioned {
 		batch.Changes, err = markCurrentVersions(replica, batch.Changes)
 	}
+	if err == nil {
+		err = limitGrants(replica, batch.Changes)
+	}
 	batch.Revision = replica.GetRevision()
 	return batch, err
+}
+
+func limitGrants(replica *shard.Shard, changes []feed.Change) (err error) {
+	for index := 0; index < len(changes) && err == nil; index++ {
+		err = replica.LimitEntryGrants(&changes[index].Entry)
+	}
+	return err
 }
 
 // markCurrentVersions sets IsLatest. The version that a delete uncovers has no entry, so it adds one.
@@ -156,5 +166,5 @@ func readInventory(replica *shard.Shard, query *feed.InventoryQuery) (batch feed
 		batch.Next = feed.InventoryPosition{}
 	}
 	batch.Revision = replica.GetRevision()
-	return batch, errors.Join(err, versions.Close())
+	return batch, errors.Join(err, versions.Close(), limitGrants(replica, batch.Changes))
 }

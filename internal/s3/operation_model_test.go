@@ -63,3 +63,13 @@ func TestReadIgnoresAWebPagesOwnParameters(t *testing.T) {
 func TestOperationThatIsNewerThanTheModelIsRefusedByItsID(t *testing.T) {
 	checkModelOperation(t, "GetObjectPreview", "GET /photos/key?preview&x-id=GetObjectPreview", "")
 }
+
+func TestOperationThatIsNewerThanTheModelIsRefusedByItsSubresource(t *testing.T) {
+	const sdkHeader = "amz-sdk-invocation-id: 1\r\n"
+	for _, line := range []string{"GET /photos/key?preview", "HEAD /photos/key?preview=", "GET /photos?preview", "GET /?preview"} {
+		checkModelOperation(t, "GetPreview", line, sdkHeader)
+	}
+	checkModelOperation(t, "GetObject", "GET /photos/key?download", "")
+	checkModelOperation(t, "GetObject", "GET /photos/key?v=2", sdkHeader)
+	checkModelOperation(t, "ListObjects", "GET /photos?prefix=&delimiter=&start-after=", sdkHeader)
+}

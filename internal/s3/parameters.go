@@ -25,7 +25,7 @@ var subresources = map[resourceKind][]string{
 // checkParameters refuses a query parameter that asks for another operation.
 // A read ignores any other parameter, because web pages add ones such as ?v=2 to
 // bypass caches. A write refuses those too: otherwise a misspelled PUT ?Tagging
-// would overwrite an object with an XML document.
+// would overwrite an object with an XML document. See also mayNameNewSubresource.
 func (r *request) checkParameters(operation *operation) error {
 	for _, parameter := range r.Query {
 		switch name := parameter.Name; {
@@ -38,11 +38,18 @@ func (r *request) checkParameters(operation *operation) error {
 			return newNotImplementedError("MinIO's operation %q", "ListenNotification")
 		case strings.HasPrefix(name, "x-"), strings.HasPrefix(name, "X-"): // Signatures, headers and tracing.
 		case name == "AWSAccessKeyId", name == "Signature", name == "Expires", name == "content-type", name == "content-md5":
-		case operation.isWrite(), slices.Contains(subresources[operation.resource], name):
+		case operation.isWrite(), slices.Contains(subresources[operation.resource], name), parameter.Value == "" && r.mayNameNewSubresource(operation, name):
 			return newNotImplementedError("%s with the query parameter %q", r.Method, name)
 		}
 	}
 	return nil
+}
+
+// mayNameNewSubresource reports whether name, a parameter without a value, may select a read that is newer than subresources.
+// It requires the header that the AWS SDKs send, which a request for a web page's link lacks, even through a signing proxy.
+func (r *request) mayNameNewSubresource(selected *operation, name string) bool {
+	return selected.subresource == "" && name != "" && r.Headers.Has("amz-sdk-invocation-id") &&
+		!slices.ContainsFunc(operations, func(served operation) bool { return slices.Contains(served.parameters, name) })
 }
 
 // checkOperationIsSigned refuses an operation that Signature Version 2 cannot tell from another, because

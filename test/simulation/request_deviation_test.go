@@ -36,11 +36,10 @@ func TestHeaderEditKeepsTheTypeAndDigestOfAnUnshippedUpload(t *testing.T) {
 func TestReadOfAnUnknownSubresourceIsRefused(t *testing.T) {
 	runBucketTest(t, func(f bucketFixture) {
 		f.putResource("photo", "", "content")
-		var violation error
-		if response := f.sendToNode(0, s3client.Request{Method: http.MethodGet, Key: "photo", Query: "futureSubresource="}); string(response.Body) == "content" {
-			violation = fmt.Errorf("GET ?futureSubresource has status %d and the object's body, expected 501", response.Header.StatusCode())
-		}
-		knownbug.ExpectFailure(f.t, "K-28", violation)
+		request := s3client.Request{Method: http.MethodGet, Key: "photo", Query: "futureSubresource="}
+		f.requireStatus(topology.ClusterA, request, http.StatusOK, "a web page's read with its own parameter")
+		request.Headers = []s3client.Header{{Name: "amz-sdk-invocation-id", Value: "1"}}
+		f.requireStatus(topology.ClusterA, request, http.StatusNotImplemented, "an SDK's read of an unknown subresource")
 	})
 }
 

@@ -10,16 +10,15 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/notification"
 
-	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-// listKeyEvents returns the events of key in the order of their arrival.
+// listKeyEvents returns the events of key and the Reconcile messages in the order of their arrival.
 func (l *eventLog) listKeyEvents(key string) []string {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return slices.DeleteFunc(slices.Clone(l.events), func(event string) bool { return !strings.HasSuffix(event, " "+key) })
+	return slices.DeleteFunc(slices.Clone(l.events), func(event string) bool { return !strings.HasSuffix(event, " "+key) && event != "epochstore:Reconcile" })
 }
 
 // waitUntilDelivered uploads markerKey to primary, and waits for its event, which follows all earlier ones.
@@ -71,9 +70,25 @@ func TestLastNotificationAfterTwoFailoversIsTheStateOfItsKey(t *testing.T) {
 	f.HealLink()
 	f.WaitUntilDrained()
 	f.waitUntilDelivered(topology.ClusterA, "2026/last")
-	var violation error
 	if events := f.log.listKeyEvents(key); events[len(events)-1] == "ObjectCreated:Put "+key {
-		violation = fmt.Errorf("the deleted object has the events %q, expected its delete last", events)
+		t.Errorf("the deleted object has the events %q, expected its delete or a Reconcile message last", events)
 	}
-	knownbug.ExpectFailure(t, "connectors-04", violation)
+}
+
+func TestQuickSwitchoversSendNoReconcileMessage(t *testing.T) {
+	t.Parallel()
+	f := startWebhookFixture(t)
+	f.startStandbyFeed()
+	f.setRule("2026/", notification.ObjectCreatedAll)
+	for index, site := range []topology.Site{topology.ClusterB, topology.ClusterA, topology.ClusterB, topology.ClusterA} {
+		f.waitUntilDelivered(site.GetPeer(), fmt.Sprint("2026/", index))
+		if index == 0 {
+			time.Sleep(2 * time.Second) // Cluster a logs a position beyond that event.
+		}
+		f.RunCommand("switchover", "--to", site.String())
+	}
+	f.waitUntilDelivered(topology.ClusterA, "2026/last")
+	if events := f.log.listDistinctEvents(); slices.Contains(events, "epochstore:Reconcile") {
+		t.Errorf("the webhook has the events %q, expected no Reconcile message", events)
+	}
 }

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/base/wait"
+	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/feed"
 	"github.com/epochstore/epochstore/internal/feed/feedrpc"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -21,6 +23,8 @@ const (
 	minRetryDelay, maxRetryDelay = 100 * time.Millisecond, 5 * time.Second
 	// refreshDelay separates the last event of a subscription from the last record of its position.
 	refreshDelay = time.Minute
+	// peerRecordTimeout covers several attempts of the previous primary to log its last position in this cluster.
+	peerRecordTimeout = 5 * recordInterval
 )
 
 // errNotReady is no failure of the target.
@@ -59,6 +63,8 @@ type subscription struct {
 	needsRecord atomic.Bool // After the next read, even if that finds no entry.
 	// isInherited says that delivery is from an earlier leader, which may have ended before the peer logged it. Only deliverEvents changes it.
 	isInherited bool
+	// peerRecordDeadline ends the wait for the peer's Delivery, if delivery precedes an epoch of the peer. Only deliverEvents changes it.
+	peerRecordDeadline time.Time
 
 	progressMutex sync.Mutex
 	// delivery has no Cluster until the first read. Only deliverEvents changes it.
@@ -72,7 +78,7 @@ func newSubscription(w *worker, key subscriptionKey, bucketName string) *subscri
 	s := &subscription{worker: w, key: key, needsRead: true, status: Status{Bucket: bucketName, Target: key.target}}
 	log := w.Shard.OpenFeed(key.bucket)
 	if stored := log.FindDelivery(key.target); log.ID == key.feedID && stored.Revision == key.start.Revision {
-		s.delivery, s.isInherited = stored, log.Tail > log.Start
+		s.delivery, s.isInherited = stored, log.Tail > log.Start || stored.Position.Index > 0
 	}
 	s.nextIndex = log.Tail
 	return s
@@ -126,6 +132,10 @@ func (s *subscription) deliverBatch(ctx context.Context) (isCaughtUp bool, err e
 	if bucket == nil || !s.canDeliver() || s.Shard.OpenFeed(s.key.bucket).ID != s.key.feedID {
 		return false, errNotReady
 	}
+	mayPrecedeRepeats, err := s.checkPeerRecord(configuration)
+	if err != nil {
+		return false, err
+	}
 	next := feed.Delivery{
 		Target: s.key.target, Revision: s.key.start.Revision, Epoch: s.key.epoch, Cluster: s.options.Cluster,
 		Incarnations: max(s.delivery.Incarnations, feedrpc.SumIncarnations(configuration, s.ID)),
@@ -157,8 +167,11 @@ func (s *subscription) deliverBatch(ctx context.Context) (isCaughtUp bool, err e
 	}
 	records := s.makeRecords(bucket, batch.Changes)
 	messages := encodeRecords(destination, records)
-	if isRestored || (s.delivery.Cluster == 0 && s.mayHaveMissedStart(next.Incarnations)) || batch.Gap != feed.GapNone {
+	if isRestored || mayPrecedeRepeats || (s.delivery.Cluster == 0 && s.mayHaveMissedStart(next.Incarnations)) || batch.Gap != feed.GapNone {
 		reason := fmt.Sprintf("events of shard %d have expired, or the shard was restored or rebuilt, or missed the start of its feed or of the rule", s.ID)
+		if mayPrecedeRepeats {
+			reason = fmt.Sprintf("the previous primary may have repeated outdated events of shard %d, and has not reported its position", s.ID)
+		}
 		messages = append([][]byte{encodeNotice("epochstore:Reconcile", bucket.Name, reason, s.options.Now())}, messages...)
 	}
 	if len(messages) > 0 {
@@ -195,4 +208,31 @@ func (s *subscription) mayHaveMissedStart(incarnations uint64) bool {
 	}
 	// A change that was undrained then precedes that revision in the feed of its own cluster.
 	return incarnations > uint64(len(topology.Clusters)) || start.HasUndrainedEpoch || s.Shard.OpenFeed(s.key.bucket).FloorRevision >= start.Revision
+}
+
+// checkPeerRecord reports whether the peer has been the primary since s.delivery. It may then have repeated a key's earlier events without
+// the later ones, which this cluster has passed. The peer's own Delivery corrects that, so the result is errNotReady for up to peerRecordTimeout.
+func (s *subscription) checkPeerRecord(configuration *control.Configuration) (mayPrecedeRepeats bool, err error) {
+	if !s.precedesPeerEpoch(configuration) {
+		return false, nil
+	}
+	log := s.Shard.OpenFeed(s.key.bucket)
+	if stored := log.FindDelivery(s.key.target); stored.Revision == s.delivery.Revision && stored.Epoch > s.delivery.Epoch {
+		s.updateProgress(func() { s.delivery = stored })
+		return s.checkPeerRecord(configuration)
+	}
+	if s.peerRecordDeadline.IsZero() {
+		s.peerRecordDeadline = time.Now().Add(peerRecordTimeout)
+	}
+	if time.Now().Before(s.peerRecordDeadline) {
+		return false, errNotReady
+	}
+	return true, nil
+}
+
+// precedesPeerEpoch reports whether s.delivery has passed an entry, and the peer has had an epoch between its epoch and that of s.
+func (s *subscription) precedesPeerEpoch(configuration *control.Configuration) bool {
+	return s.delivery.Epoch < s.key.epoch && s.delivery.Position.Index > 0 && slices.ContainsFunc(configuration.Epochs, func(record control.EpochRecord) bool {
+		return s.delivery.Epoch < record.Epoch && record.Epoch < s.key.epoch && topology.GetOwner(record.Epoch) != s.options.Cluster
+	})
 }

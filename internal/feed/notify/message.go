@@ -112,6 +112,13 @@ func listEventNames(entry *feed.Entry) (names []notification.EventName) {
 	return names
 }
 
+// formatSequencer returns the sequencer of the feed, except that a header edit raises it, as a copy does in Amazon S3.
+// The first half stays that of the content, so the result is still below the sequencer of any later content or purge.
+func formatSequencer(entry *feed.Entry) string {
+	const headersIndex = 1
+	return feed.FormatSequencer(object.VersionInfo{Source: entry.Content.GetOrigin(), Version: object.MaxVersion(entry.Content.Version, entry.GetVersions()[headersIndex])})
+}
+
 // makeRecords returns the records of the changes that the rules of bucket select for the target.
 func (s *subscription) makeRecords(bucket *control.Bucket, changes []feed.Change) (records []record) {
 	for index := range changes {
@@ -139,6 +146,6 @@ func (s *subscription) makeRecord(bucket *control.Bucket, ruleID string, name no
 	}
 	r.S3.SchemaVersion, r.S3.ConfigurationID = "1.0", ruleID
 	r.S3.Bucket.Name, r.S3.Bucket.OwnerIdentity, r.S3.Bucket.ARN = bucket.Name, identity{bucket.Owner}, "arn:aws:s3:::"+bucket.Name
-	r.S3.Object = objectDescription{Key: notification.EncodeKey(event.Key), Size: event.Size, ETag: event.ETag, VersionID: event.VersionID, Sequencer: event.Sequencer}
+	r.S3.Object = objectDescription{Key: notification.EncodeKey(event.Key), Size: event.Size, ETag: event.ETag, VersionID: event.VersionID, Sequencer: formatSequencer(&change.Entry)}
 	return r
 }

@@ -23,3 +23,15 @@ func TestUploadHasTheEventsOfTheEditsThatItIncludes(t *testing.T) {
 		}
 	}
 }
+
+func TestSequencerOfAHeaderEditLiesBetweenThoseOfTwoContents(t *testing.T) {
+	first, second, edit := object.Version{Epoch: 1, Sequence: 1}, object.Version{Epoch: 1, Sequence: 2}, object.Version{Epoch: 2, Sequence: 1}
+	upload := feed.Entry{Content: object.VersionInfo{Version: first}}
+	if actual, expected := formatSequencer(&upload), feed.FormatSequencer(upload.Content); actual != expected {
+		t.Errorf("an upload has the sequencer %s, expected %s as in the feed", actual, expected)
+	}
+	edited := formatSequencer(&feed.Entry{Content: upload.Content, Versions: &object.Versions{first, edit, first, edit}})
+	if lower, upper := formatSequencer(&upload), formatSequencer(&feed.Entry{Content: object.VersionInfo{Version: second}}); edited <= lower || edited >= upper {
+		t.Errorf("a header edit has the sequencer %s, expected one between %s and %s of the upload that drains in later", edited, lower, upper)
+	}
+}

@@ -1,14 +1,13 @@
 # outside-11: a notification filter reads back changed
 
 - Class: WRONG
-- State: open
+- State: fixed
 - Found by: an independent test
 - Test: `TestNotificationFilterReadsBackUnchanged` (test/scenario)
-- Cost: none
-- Known issue: GetBucketNotificationConfiguration returns a filter in the store's own URL encoding, such as `year%3D2024/` for `year=2024/`, so OpenTofu plans a change after every apply. The filter selects the right keys; write it in the encoded form.
+- Cost: a filter that is not in the encoded form is stored twice in the catalog
 
 With `filter_prefix = "year=2024/"`, OpenTofu's plan after a successful apply had a change. `summer%20trip/` read back as `summer+trip/`. Amazon S3 was not run for comparison.
 
 **Cause.** `parseNotificationFilter` stores only the decoded value, and `addFilterRule` encodes it again.
 
-No fix was attempted.
+**Fix.** From cluster version 5, a rule also keeps the stated value if that differs from the encoded one. A rule that was stored earlier reads back encoded until it is put again.

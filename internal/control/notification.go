@@ -135,7 +135,10 @@ type SetBucketNotifications struct {
 }
 
 // GetClusterVersion implements release.VersionedCommand.
-func (SetBucketNotifications) GetClusterVersion() release.ClusterVersion {
+func (s SetBucketNotifications) GetClusterVersion() release.ClusterVersion {
+	if slices.ContainsFunc(s.Rules, func(rule notification.Rule) bool { return rule.StatedPrefix != "" || rule.StatedSuffix != "" }) {
+		return release.VersionRecoveryRules
+	}
 	return release.VersionSettledKeys
 }
 

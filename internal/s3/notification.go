@@ -10,6 +10,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/bucket/notification"
 	"github.com/epochstore/epochstore/internal/gateway"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/s3/s3error"
 	"github.com/epochstore/epochstore/internal/s3/s3xml"
 )
@@ -42,8 +43,8 @@ func getBucketNotification(r *request) error {
 		if rule.Prefix+rule.Suffix != "" {
 			xml.OpenElement("Filter")
 			xml.OpenElement("S3Key")
-			addFilterRule(xml, "Prefix", rule.Prefix)
-			addFilterRule(xml, "Suffix", rule.Suffix)
+			addFilterRule(xml, "Prefix", cmp.Or(rule.StatedPrefix, notification.EncodeKey(rule.Prefix)))
+			addFilterRule(xml, "Suffix", cmp.Or(rule.StatedSuffix, notification.EncodeKey(rule.Suffix)))
 			xml.CloseElement()
 			xml.CloseElement()
 		}
@@ -56,7 +57,7 @@ func addFilterRule(xml *s3xml.Writer, name, value string) {
 	if value != "" {
 		xml.OpenElement("FilterRule")
 		xml.AddString("Name", name)
-		xml.AddString("Value", notification.EncodeKey(value))
+		xml.AddString("Value", value)
 		xml.CloseElement()
 	}
 }
@@ -71,6 +72,9 @@ func putBucketNotification(r *request) error {
 		rule, err := parseNotificationRule(&document.Children[index])
 		if err != nil {
 			return err
+		}
+		if r.server.control.GetConfiguration().ClusterVersion < release.VersionRecoveryRules {
+			rule.StatedPrefix, rule.StatedSuffix = "", ""
 		}
 		rules = append(rules, rule)
 	}
@@ -140,6 +144,7 @@ func parseNotificationRule(element *s3xml.Element) (rule notification.Rule, err 
 
 func parseNotificationFilter(filter *s3xml.Element, rule *notification.Rule) error {
 	unset := map[string]*string{"prefix": &rule.Prefix, "suffix": &rule.Suffix}
+	stated := map[string]*string{"prefix": &rule.StatedPrefix, "suffix": &rule.StatedSuffix}
 	for _, keyFilter := range filter.Children {
 		for _, element := range keyFilter.Children {
 			name := strings.ToLower(element.GetText("Name"))
@@ -148,6 +153,9 @@ func parseNotificationFilter(filter *s3xml.Element, rule *notification.Rule) err
 				return s3error.New(s3error.InvalidArgument, "The filter of rule %q may have one prefix and one suffix, each URL-encoded and of at most %d bytes.", rule.ID, MaxKeyLength)
 			}
 			*unset[name], unset[name] = value, nil
+			if text := element.GetText("Value"); text != notification.EncodeKey(value) {
+				*stated[name] = text
+			}
 		}
 	}
 	return nil

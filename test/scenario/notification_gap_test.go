@@ -116,21 +116,21 @@ func TestNotificationOfASelfCopyHasAGreaterSequencer(t *testing.T) {
 	uploadSequencer := waitForSequencer("ObjectCreated:Put")
 	destination := minio.CopyDestOptions{Bucket: "photos", Object: "2026/photo", ReplaceMetadata: true, UserMetadata: map[string]string{"album": "summer"}}
 	require.Value(f.client.CopyObject(t.Context(), destination, minio.CopySrcOptions{Bucket: "photos", Object: "2026/photo"}))
-	var violation error
-	if waitForSequencer("ObjectCreated:Copy") == uploadSequencer {
-		violation = fmt.Errorf("the self-copy has the sequencer %s of the upload, expected a greater one", uploadSequencer)
+	if copySequencer := waitForSequencer("ObjectCreated:Copy"); copySequencer.(string) <= uploadSequencer.(string) {
+		t.Errorf("the self-copy has the sequencer %s, expected a greater one than %s of the upload", copySequencer, uploadSequencer)
 	}
-	knownbug.ExpectFailure(t, "outside-10", violation)
 }
 
 func TestNotificationFilterReadsBackUnchanged(t *testing.T) {
 	t.Parallel()
-	const prefix = "year=2026/"
+	const prefix = "year=2026/summer%20trip/"
 	f := startWebhookFixture(t)
 	f.setRule(prefix, notification.ObjectCreatedAll)
-	var violation error
 	if actual := require.Value(f.client.GetBucketNotification(t.Context(), "photos")).QueueConfigs[0].Filter.S3Key.FilterRules[0].Value; actual != prefix {
-		violation = fmt.Errorf("the filter has the prefix %q, expected %q", actual, prefix)
+		t.Errorf("the filter has the prefix %q, expected %q", actual, prefix)
 	}
-	knownbug.ExpectFailure(t, "outside-11", violation)
+	f.putObject("year=2026/summer trip/photo")
+	f.WaitUntil("the webhook has the upload", func() bool {
+		return slices.Contains(f.log.listDistinctEvents(), "ObjectCreated:Put year%3D2026/summer+trip/photo")
+	})
 }

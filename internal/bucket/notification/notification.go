@@ -44,6 +44,10 @@ type Rule struct {
 	Events  []string `json:"events"`             // Such as "s3:ObjectCreated:*".
 	Prefix  string   `json:"prefix,omitempty"`
 	Suffix  string   `json:"suffix,omitempty"`
+	// StatedPrefix and StatedSuffix are the values in the request, if those differ from the results of EncodeKey.
+	// They need release.VersionRecoveryRules.
+	StatedPrefix string `json:"stated_prefix,omitempty"`
+	StatedSuffix string `json:"stated_suffix,omitempty"`
 	Start
 }
 
@@ -144,7 +148,7 @@ func (r Rules) ListTargets() (targets []string) {
 func (r Rules) GetSize() (size int) {
 	const ruleOverhead, eventSize = 128, 64
 	for _, rule := range r {
-		size += ruleOverhead + len(rule.ID) + len(rule.Target) + len(rule.Prefix) + len(rule.Suffix) + eventSize*len(rule.Events)
+		size += ruleOverhead + len(rule.ID) + len(rule.Target) + len(rule.Prefix) + len(rule.Suffix) + len(rule.StatedPrefix) + len(rule.StatedSuffix) + eventSize*len(rule.Events)
 	}
 	return size
 }

@@ -26,6 +26,7 @@ func (n *Node) startDataPath() error {
 	n.startHealing(router)
 
 	service := replication.Start(replication.Options{
+		AdmitContent:       n.packing.AdmitContent,
 		IsShippingUrgent:   n.control.IsShippingUrgent,
 		ReadDeploymentTime: n.control.ReadDeploymentTime,
 		Packs:              n.packs,

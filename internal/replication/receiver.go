@@ -77,7 +77,6 @@ func (w *worker) findChunks(_ context.Context, _ *header, payload []byte) ([]byt
 	}
 	var reply []byte
 	for _, run := range query.Blobs {
-		w.Shard.RecordBlobUse(run.Blob)
 		for index := range run.Count {
 			isStored, err := w.Shard.HasChunk(run.Blob, index)
 			if err != nil {
@@ -88,7 +87,7 @@ func (w *worker) findChunks(_ context.Context, _ *header, payload []byte) ([]byt
 			}
 		}
 	}
-	return reply, nil
+	return reply, w.admitTransfer(query, reply)
 }
 
 func (w *worker) stageChunk(ctx context.Context, received *header, payload []byte) ([]byte, error) {

@@ -57,7 +57,9 @@ type Options struct {
 	IsShippingUrgent func() bool // Whether requests wait for replication.
 	// ReadDeploymentTime reads the clock that dates the epochs.
 	ReadDeploymentTime func() time.Time
-	Logger             *slog.Logger
+	// AdmitContent, unless nil, reports whether the pack disks can take missingBytes of a content of which they store stagedBytes.
+	AdmitContent func(missingBytes, stagedBytes uint64) bool
+	Logger       *slog.Logger
 }
 
 // Service is the replication of one node.

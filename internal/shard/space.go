@@ -84,13 +84,15 @@ func (s *Shard) classifyPurge(prefix object.Key) (effect DeleteEffect, err error
 	return effect, err
 }
 
-// SumReleasedBlobBytes returns the size of the replaced content whose chunks await their deletion.
-func (s *Shard) SumReleasedBlobBytes() (byteCount int64, err error) {
+// SumUnreferencedBlobBytes returns the size of the replaced content whose chunks await their deletion, and that of incomplete content.
+func (s *Shard) SumUnreferencedBlobBytes() (releasedBytes, stagedBytes int64, err error) {
 	err = scanValues(s.table.Load(), []byte{prefixUnreferencedBlob}, []byte{prefixUnreferencedBlob + 1}, func(_ []byte, blob *blobState) bool {
 		if blob.IsReleased {
-			byteCount += blob.Size
+			releasedBytes += blob.Size
+		} else {
+			stagedBytes += blob.Size
 		}
 		return true
 	})
-	return byteCount, err
+	return releasedBytes, stagedBytes, err
 }

@@ -1,14 +1,13 @@
 package simulation
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/base/wait"
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/testutil/knownbug"
+	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -29,10 +28,32 @@ func TestObjectThatCannotFitEvictsNoHeldCopyOfTheStandby(t *testing.T) {
 		}
 		f.putObject("oversized", 5*capacityBytes)
 		time.Sleep(80 * time.Second)
-		var violation error
 		if count := f.countHeldCopies(topology.ClusterB); count != int64(len(keys)) {
-			violation = fmt.Errorf("the standby holds %d copies, expected %d", count, len(keys))
+			f.t.Errorf("the standby holds %d copies, expected %d", count, len(keys))
 		}
-		knownbug.ExpectFailure(f.t, "space11-02", violation)
+	})
+}
+
+// The standby's disks report their true free space, which has room for half of the object.
+func TestObjectThatCannotFitTakesNoSpaceAndShipsOnceItFits(t *testing.T) {
+	runErasureTest(t, func(f *erasureFixture) {
+		const objectSize = 12 * object.ChunkSize
+		standby := f.listMachines(topology.ClusterB)
+		for _, m := range standby {
+			m.logAvailableBytes.Store(diskBytes / 2)
+			m.setAvailableBytes(packReserveBytes + objectSize/2)
+		}
+		time.Sleep(pastLease)
+		f.putObject("oversized", objectSize)
+		for range 20 {
+			time.Sleep(time.Second)
+			if byteCount := standby[0].measureFragmentBytes(); byteCount >= object.ChunkSize {
+				f.t.Fatalf("the standby stores %d bytes of fragments, expected none of the object", byteCount)
+			}
+		}
+		for _, m := range standby {
+			m.setAvailableBytes(packReserveBytes + 2*objectSize)
+		}
+		require.NoError(f.t, f.waitForStatus(checkPrimaryHasShipped))
 	})
 }

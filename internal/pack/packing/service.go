@@ -73,6 +73,8 @@ type Service struct {
 	agedPosition atomic.Uint64 // Of the log, before which bodies are old enough to be packed.
 	space        atomic.Pointer[spaceState]
 	stopAges     func()
+
+	copyRefusedAt atomic.Pointer[time.Time] // When AdmitContent last refused content that has a partial copy.
 }
 
 // Start runs a worker for each shard that the node leads.

@@ -19,6 +19,8 @@ const (
 	reportDelay = 3 * time.Second
 	// maxMeasuredPackCount bounds the dropped packs of one shard that count as garbage.
 	maxMeasuredPackCount = 256
+	// refusedCopyPeriod exceeds the interval of a sender's attempts, each of which renews it until the partial copy is dropped.
+	refusedCopyPeriod = 20 * time.Second
 )
 
 // spaceState is the immutable result of one run of the spaceMonitor.
@@ -79,15 +81,20 @@ func (m *spaceMonitor) updateSpaceState() {
 	for _, group := range m.options.Host.ListGroups() {
 		if !group.GetID().IsControl() && group.GetStatus().IsLeader {
 			s := group.GetStateMachine().(*shard.Shard)
-			if cluster.IsLow() {
-				garbageBytes += measureGarbage(s)
+			if garbageBytes += measureDeadBytes(s); cluster.IsLow() {
+				pendingBytes, stagedBytes := measureUnreferencedBytes(s)
+				garbageBytes, report.StagedBytes = garbageBytes+pendingBytes, report.StagedBytes+stagedBytes
 			}
 			addHeldCopies(&report, s)
 		}
 	}
 	report.GarbageBytes = garbageBytes - m.packStall.findStalledBytes(garbageBytes, toleratedBytes/smallPackDivisor, state.isFreeingUrgent)
+	if refusedAt := m.copyRefusedAt.Load(); refusedAt != nil && report.StagedBytes > 0 {
+		report.HasRefusedCopy = time.Since(*refusedAt) < refusedCopyPeriod
+	}
 	var packReserveBytes uint64
 	if report.LogDisk != 0 {
+		report.LogGarbageBytes = space.GarbageBytes
 		report.PackingBytes, report.IsLogThrottling = space.GetPackingBudget(), log.GetSpace().IsThrottling()
 		packReserveBytes = min(space.GetFreeBytes()-min(space.GetFreeBytes(), logDisk.AvailableBytes), space.TotalBytes/20)
 	}
@@ -95,16 +102,20 @@ func (m *spaceMonitor) updateSpaceState() {
 	packs.SetSpaceReport(report)
 }
 
-// measureGarbage returns the bytes of a shard's packs, without parity, that urgent work frees. Those tasks report a failure of the index.
-func measureGarbage(s *shard.Shard) uint64 {
+// measureDeadBytes returns the bytes of a shard's packs, without parity, that urgent rewrites free. Those tasks report a failure of the index.
+func measureDeadBytes(s *shard.Shard) uint64 {
 	totals, _ := s.GetPackTotals()
-	byteCount := max(0, totals.BodyBytes-totals.LiveBytes-int64(aggressivePolicy.maxShardDeadShare*float64(totals.BodyBytes)))
+	return uint64(max(0, totals.BodyBytes-totals.LiveBytes-int64(aggressivePolicy.maxShardDeadShare*float64(totals.BodyBytes))))
+}
+
+// measureUnreferencedBytes returns the size of the packs and blobs of a shard whose deletion is pending, and that of its incomplete content.
+func measureUnreferencedBytes(s *shard.Shard) (pendingBytes, stagedBytes uint64) {
+	byteCount, stagedByteCount, _ := s.SumUnreferencedBlobBytes()
 	dropped, _ := s.ListDroppedPacks(maxMeasuredPackCount)
 	for _, layout := range dropped {
 		byteCount += layout.Size
 	}
-	releasedBytes, _ := s.SumReleasedBlobBytes()
-	return uint64(byteCount + releasedBytes)
+	return uint64(byteCount), uint64(stagedByteCount)
 }
 
 func addHeldCopies(report *packstore.SpaceReport, s *shard.Shard) {
@@ -153,10 +164,20 @@ func (s *Service) ShouldDelayPack(lacksSpace bool) bool {
 	return state.isThrottling || (lacksSpace && (!state.arePackDisksFull || state.isFreeingUrgent || state.isSharedLogShrinking || state.cluster.CanEvictionFreePacks()))
 }
 
+// AdmitContent reports whether the other cluster may send missingBytes of a content of which stagedBytes are stored.
+// If not, no held copy is evicted until those have been dropped.
+func (s *Service) AdmitContent(missingBytes, stagedBytes uint64) bool {
+	canFit := s.space.Load().cluster.CanFitContent(missingBytes, stagedBytes)
+	if !canFit && stagedBytes > 0 {
+		s.copyRefusedAt.Store(new(time.Now()))
+	}
+	return canFit
+}
+
 // NeedsEviction reports whether the disks of the shard of group are full without garbage, and deleting held copies can change that.
 func (s *Service) NeedsEviction(group *multiraft.Group) bool {
 	state := s.space.Load()
-	if state.isFreeingUrgent || state.isSharedLogShrinking || group.IsLogThrottling() {
+	if state.isFreeingUrgent || state.isSharedLogShrinking || state.cluster.HasRefusedCopy() || group.IsLogThrottling() {
 		return false
 	}
 	return (state.arePackDisksFull && state.cluster.CanEvictionFreePacks()) ||

@@ -16,8 +16,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *SpaceReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint64(o, z.GarbageBytes)
 	o = msgp.AppendUint64(o, z.HeldBytes)
 	o = msgp.AppendUint64(o, z.HeldCopyCount)
@@ -26,6 +26,9 @@ func (z *SpaceReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.LogDeficitBytes)
 	o = msgp.AppendBool(o, z.IsLogThrottling)
 	o = msgp.AppendBool(o, z.CanPack)
+	o = msgp.AppendUint64(o, z.LogGarbageBytes)
+	o = msgp.AppendUint64(o, z.StagedBytes)
+	o = msgp.AppendBool(o, z.HasRefusedCopy)
 	return
 }
 
@@ -106,6 +109,30 @@ func (z *SpaceReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.LogGarbageBytes, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LogGarbageBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.StagedBytes, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StagedBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasRefusedCopy, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasRefusedCopy")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -120,7 +147,7 @@ func (z *SpaceReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SpaceReport) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

@@ -147,6 +147,11 @@ type SpaceReport struct {
 	LogDeficitBytes uint64 // The part of the log's reserve that is in use.
 	IsLogThrottling bool   // Set only with LogDisk.
 	CanPack         bool   // Packing would free space on the disk of the log.
+
+	LogGarbageBytes uint64 // Set only with LogDisk.
+	StagedBytes     uint64 // The chunks of incomplete uploads and transfers, without parity.
+	// HasRefusedCopy says that some of StagedBytes belong to content that cannot fit, and are about to be dropped.
+	HasRefusedCopy bool
 }
 
 type diskReport struct {

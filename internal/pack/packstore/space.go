@@ -25,6 +25,9 @@ type ClusterSpace struct {
 	deficitBytes, nodeCount                  uint64
 	garbageBytes, heldBytes, heldCopyCount   uint64
 	hasFullSharedLog, hasThrottlingSharedLog bool
+	stagedBytes, logGarbageBytes             uint64
+	hasRefusedCopy                           bool
+	cheapestCode                             code // Zero if too few nodes are reachable for a pack.
 	reports                                  map[topology.NodeID]*SpaceReport
 }
 
@@ -32,7 +35,8 @@ type ClusterSpace struct {
 func (s *Store) GetClusterSpace() ClusterSpace {
 	space := ClusterSpace{reports: map[topology.NodeID]*SpaceReport{}}
 	var freeSizes, deficits []uint64
-	for _, node := range s.GetView().nodes {
+	view := s.GetView()
+	for _, node := range view.nodes {
 		if node.report == nil || node.isDown {
 			continue
 		}
@@ -41,6 +45,8 @@ func (s *Store) GetClusterSpace() ClusterSpace {
 		space.garbageBytes, space.heldBytes, space.heldCopyCount = space.garbageBytes+report.GarbageBytes, space.heldBytes+report.HeldBytes, space.heldCopyCount+report.HeldCopyCount
 		space.hasFullSharedLog = space.hasFullSharedLog || (report.LogDisk != 0 && report.LogDeficitBytes > 0)
 		space.hasThrottlingSharedLog = space.hasThrottlingSharedLog || report.IsLogThrottling
+		space.stagedBytes, space.logGarbageBytes = space.stagedBytes+report.StagedBytes, space.logGarbageBytes+report.LogGarbageBytes
+		space.hasRefusedCopy = space.hasRefusedCopy || report.HasRefusedCopy
 		var diskDeficits []uint64
 		for _, d := range node.report.Disks {
 			if !d.IsRetiring && !node.isLeaving {
@@ -61,6 +67,7 @@ func (s *Store) GetClusterSpace() ClusterSpace {
 	}
 	slices.Sort(deficits)
 	space.deficitBytes = deficits[replicaCount-1]
+	space.cheapestCode, _ = chooseCode(view.listCandidates(func(n *nodeView) bool { return !n.isLeaving }), maxFragmentCount)
 	return space
 }
 
@@ -79,6 +86,19 @@ func (c *ClusterSpace) IsThrottling(toleratedBytes uint64) bool {
 
 // HasThrottlingSharedLog reports whether the garbage of a log takes the space of a pack disk.
 func (c *ClusterSpace) HasThrottlingSharedLog() bool { return c.hasThrottlingSharedLog }
+
+// CanFitContent reports false if missingBytes exceed the free space, the garbage, the held copies and all other incomplete
+// content together. stagedBytes of that content are already stored. In doubt it reports true, since only an attempt can tell.
+func (c *ClusterSpace) CanFitContent(missingBytes, stagedBytes uint64) bool {
+	if c.cheapestCode.dataCount == 0 {
+		return true
+	}
+	freeBytes := (c.freeBytes + c.logGarbageBytes) / uint64(c.cheapestCode.getFragmentCount()) * uint64(c.cheapestCode.dataCount)
+	return missingBytes <= freeBytes+c.garbageBytes+c.heldBytes+c.stagedBytes-min(c.stagedBytes, stagedBytes)
+}
+
+// HasRefusedCopy reports whether the partial copy of content that cannot fit still takes space.
+func (c *ClusterSpace) HasRefusedCopy() bool { return c.hasRefusedCopy }
 
 // CanEvictionFreePacks reports whether deleting every held copy could give full pack disks room.
 func (c *ClusterSpace) CanEvictionFreePacks() bool {

@@ -188,6 +188,7 @@ func (g *Gateway) sendWrite(ctx context.Context, bucket Bucket, id topology.Shar
 	}
 	lease := Lease{Epoch: epoch, Undrained: configuration.HasUndrainedEpoch()}
 	write.HasUndrainedEpoch = lease.Undrained
+	write.IsImportOpen = configuration.Imports[bucket.ID] != nil && write.Versioning != shard.VersioningOff && write.ClusterVersion >= release.VersionRecoveryRules
 	write.IsKeyUnsettled = bucket.isKeyUnsettled(configuration, write.Key.GetObjectKey().Name, epoch)
 	if write.Operation == shard.OperationImport {
 		if err := write.checkImport(configuration); err != nil {

@@ -28,6 +28,8 @@ const (
 	// versioning was enabled. That is a delete marker if a version lies beneath it, and otherwise a tombstone.
 	ContentIsImplicitMarker
 	ContentIsImported // An import has copied it from another store. It needs cluster version 4; from 5, the tombstone of such a version has it too.
+	// ContentFollowsImport is set in a version that a user adds to an imported key while the import is open, and in its tombstone. It needs cluster version 5.
+	ContentFollowsImport
 )
 
 // VersionInfo identifies one version of an object. Its zero value is a null version.

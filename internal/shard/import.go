@@ -14,6 +14,9 @@ import (
 // MaxImportedVersionCount limits the versions of one key, because one command stores them all.
 const MaxImportedVersionCount = 1000
 
+// importFlags show that the key of a record has been imported.
+const importFlags = object.ContentIsImported | object.ContentFollowsImport
+
 // ImportState is what an import needs to know of one key.
 type ImportState struct {
 	HasRecord bool // The key has a version, a tombstone or a covering purge, so it is never imported again.
@@ -28,7 +31,7 @@ type ImportState struct {
 type ImportRemovals struct {
 	Versions []object.Version // Of the removed named versions.
 	Imported object.Version   // One of Versions that is known to have been imported, or zero.
-	// ReplacesNull says that a user has written or removed the null version, and HasImported that some removed version is known to have been imported.
+	// ReplacesNull says that a user has written or removed the null version, and HasImported that a tombstone or a user's version shows that the key was imported.
 	ReplacesNull, HasImported bool
 }
 
@@ -121,7 +124,7 @@ func (r *ImportRemovals) addRecord(key object.Key, record *object.Record) {
 			r.Imported = key.GetVersion()
 		}
 	}
-	r.HasImported = r.HasImported || (content.Deleted && content.Flags.IsImported())
+	r.HasImported = r.HasImported || (content.Deleted && content.Flags.IsImported()) || content.Flags&object.ContentFollowsImport != 0
 }
 
 // selectRemovalFlags returns the flags of the tombstone with which w removes the version in record.
@@ -129,7 +132,16 @@ func (w *Write) selectRemovalFlags(record *object.Record) object.ContentFlags {
 	if w.ClusterVersion < release.VersionRecoveryRules || w.Operation != OperationDelete {
 		return 0
 	}
-	return record.Content.Flags & object.ContentIsImported
+	return record.Content.Flags & importFlags
+}
+
+// selectImportFlags returns the additional flags of the version that w adds above current. It can ship before the imported versions,
+// and after a write-off only its flag tells it from a version that has precluded the import.
+func (w *Write) selectImportFlags(current *object.Record) object.ContentFlags {
+	if w.IsImportOpen && current.Content.Flags&importFlags != 0 {
+		return object.ContentFollowsImport
+	}
+	return 0
 }
 
 // isNewImportedKey reports whether the unit has an imported version or its tombstone, and the key has no version here. Without the current

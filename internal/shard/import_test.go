@@ -140,3 +140,27 @@ func TestNoTombstoneMergesAheadOfAnImportedKey(t *testing.T) {
 		})
 	}
 }
+
+// A user's version can reach the other cluster without the imported ones, so each of its records must show the import by itself.
+func TestVersionAboveAnImportShowsThatItsKeyWasImported(t *testing.T) {
+	for _, isImported := range []bool{false, true} {
+		replica, key := newTestLink(t).a, makeNamedKey("key")
+		if isImported {
+			replica.write(newImportWrite(key))
+		}
+		write := func(operation Operation, key object.Key, versioning Versioning) object.Key {
+			written := key.GetObjectKey().MakeVersionKey(replica.write(&Write{
+				Operation: operation, Key: key, Record: new(object.Record), Versioning: versioning, IsImportOpen: true, ClusterVersion: release.VersionRecoveryRules,
+			}).Target.GetID())
+			var removals ImportRemovals
+			if removals.addRecord(written, require.Value(replica.GetRecord(written))); removals.HasImported != isImported {
+				t.Errorf("operation %d under versioning %d leaves HasImported=%t, expected %t", operation, versioning, removals.HasImported, isImported)
+			}
+			return written
+		}
+		upload := write(OperationPut, key, VersioningEnabled)
+		write(OperationDelete, key, VersioningEnabled)
+		write(OperationDelete, upload, VersioningExact)
+		write(OperationPut, key, VersioningSuspended)
+	}
+}

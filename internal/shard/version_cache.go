@@ -52,7 +52,7 @@ func (c *versionCache) recordNullRow(key object.Key, exists bool) {
 // loadReplacedVersion is loadCurrentVersion for w, unless w needs only the position and the date of the current version.
 // If no date of the key is recent, any earlier one gives w the same date, so the summary stands in for the head, which may be on the disk.
 func (w *Write) loadReplacedVersion(tx *transaction, row *recordRow) error {
-	isPlain := w.Operation != OperationEdit && w.Operation != OperationEditLock && w.Condition == nil && !w.isSelfCopy()
+	isPlain := w.Operation != OperationEdit && w.Operation != OperationEditLock && w.Condition == nil && !w.isSelfCopy() && !w.IsImportOpen
 	if !isPlain || !tx.state.hasSummaries() || tx.state.prefixes.UnsweptCount > 0 {
 		return tx.loadCurrentVersion(tx.getCursorSource(), row, w.Key)
 	}

@@ -91,7 +91,7 @@ func (w *Write) addVersion(tx *transaction, current object.Record, result *Write
 		return 0, err
 	}
 	*result.Target = added
-	return w.replaceContent(tx, row, &current, added.Flags, result)
+	return w.replaceContent(tx, row, &current, added.Flags|w.selectImportFlags(&current), result)
 }
 
 // prepareNullVersion adds to the flags of content, which is about to replace the null version in row.

@@ -80,6 +80,8 @@ type Write struct {
 	Imported []object.Record
 	// HasUndrainedEpoch says that the other cluster may still ship changes of an earlier epoch. It counts from release.VersionRecoveryRules.
 	HasUndrainedEpoch bool
+	// IsImportOpen says that the bucket is versioned and has an open import. It is false before release.VersionRecoveryRules.
+	IsImportOpen bool
 
 	leaderClock object.ClockReading `msg:"-"` // See SetLeaderClock.
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/minio/minio-go/v7"
 
 	"github.com/epochstore/epochstore/internal/importer"
-	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 )
 
@@ -112,11 +111,9 @@ func TestWriteOffReportsImportedVersionsThatWereLostBeneathAnUpload(t *testing.T
 	f.WaitUntil("the standby has the upload", func() bool { return len(f.listHistories(f.clients[clusterB])) > 0 })
 	f.writeOffPrimary()
 
-	var violation error
 	if report := f.readReports()["video"]; !report.IsFailure() && report.Versions[0].VersionID == "" {
-		violation = fmt.Errorf("the key has outcome %q, but lacks the version that was imported", report.Outcome)
+		t.Errorf("the key has outcome %q, but lacks the version that was imported", report.Outcome)
 	}
-	knownbug.ExpectFailure(t, "import11-04", violation)
 }
 
 func TestUndoRestoresNoKeyThatWasDeletedBeforeItsImport(t *testing.T) {

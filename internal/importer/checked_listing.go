@@ -15,12 +15,14 @@ import (
 const comparisonPageLength = 887
 
 // checkedListing is a listing that does not rely on the requests of the copy. It also reads ListObjectsV2, whose position is the
-// source's own token, and returns each key that only that has with IsUnlisted. No result of readKeys has both kinds of key.
+// source's own token, and returns each key that only that or a skippedKeySearch has with IsUnlisted.
+// No result of readKeys has both kinds of key.
 type checkedListing struct {
 	versions          *listing
 	pending           []sourceKey     // Of versions. They wait until the objects have been read as far.
 	current, previous map[string]bool // The names of pending, and of the keys before those.
 	entryCount        int
+	skipped           skippedKeySearch // For the latest page of versions. It ends before pending is returned.
 
 	token        string
 	names        []string // Of objects that have not been looked up in current.
@@ -57,14 +59,15 @@ func (l *checkedListing) isComplete() bool {
 
 // readKeys reads at most one page of each listing. After a failure it can be called again.
 func (l *checkedListing) readKeys(ctx context.Context) (keys []sourceKey, err error) {
-	if len(l.pending) == 0 && !l.versions.isAtEnd {
-		if l.pending, err = l.versions.readKeys(ctx); err != nil || (len(l.pending) == 0 && !l.versions.isAtEnd) {
+	if len(l.pending) == 0 && !l.versions.isAtEnd && len(l.skipped.listings) == 0 {
+		if err := l.readVersions(ctx); err != nil {
 			return nil, err
 		}
-		l.previous, l.current = l.current, make(map[string]bool, len(l.pending))
-		for _, key := range l.pending {
-			l.current[key.Name], l.entryCount = true, l.entryCount+len(key.Versions)
-		}
+	}
+	if len(l.skipped.listings) > 0 {
+		return l.skipped.readKeys(ctx, l.versions.partial.Name, func(name string) bool { return l.current[name] })
+	} else if len(l.pending) == 0 && !l.versions.isAtEnd {
+		return nil, nil
 	}
 	isCovered := func(name string) bool { return l.versions.isAtEnd || name <= l.pending[len(l.pending)-1].Name }
 	if !l.objectsEnded && isCovered(l.highestName) {
@@ -85,6 +88,21 @@ func (l *checkedListing) readKeys(ctx context.Context) (keys []sourceKey, err er
 		keys, l.pending = l.pending, nil
 	}
 	return keys, nil
+}
+
+// readVersions replaces pending with the keys that the next page of versions completes.
+func (l *checkedListing) readVersions(ctx context.Context) (err error) {
+	previous := l.versions.partial.Name
+	if l.pending, err = l.versions.readKeys(ctx); err != nil {
+		return err
+	}
+	if l.skipped = newSkippedKeySearch(l.versions, previous, l.pending); len(l.pending) > 0 || l.versions.isAtEnd {
+		l.previous, l.current = l.current, make(map[string]bool, len(l.pending))
+	}
+	for _, key := range l.pending {
+		l.current[key.Name], l.entryCount = true, l.entryCount+len(key.Versions)
+	}
+	return nil
 }
 
 // readObjects adds a page of ListObjectsV2 to names.

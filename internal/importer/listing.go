@@ -267,6 +267,11 @@ func (s *source) findKey(ctx context.Context, name string) (sourceKey, error) {
 			return sourceKey{}, err
 		}
 	}
+	if page.IsTruncated && !isListed { // In SeaweedFS, any number of keys that extend name can precede it.
+		if key, err := s.findVersionDirectory(ctx, name); err != nil || len(key.Versions) > 0 {
+			return key, err
+		}
+	}
 	// SeaweedFS fills a page in another order than it prints it, so a truncated one can lack any version of its first key.
 	if page.IsTruncated && (isListed || len(keys) == 0 || current.version != nil) {
 		for list := s.openListing(name, "", pageLength); !list.isAtEnd && (list.partial.Name == "" || list.partial.Name == name); {

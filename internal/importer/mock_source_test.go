@@ -49,6 +49,14 @@ func (m *mockSource) isCurrent(index int) bool {
 	return index == 0 || m.entries[index-1].key != m.entries[index].key
 }
 
+// getPath returns the name by which a listing of versions selects entry.
+func (m *mockSource) getPath(entry mockEntry) string {
+	if m.walksDirectories && entry.id != nullVersionID {
+		return entry.key + versionsSuffix
+	}
+	return entry.key
+}
+
 // ServeHTTP implements http.Handler.
 func (m *mockSource) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	for name, value := range m.headers {
@@ -98,13 +106,13 @@ func (m *mockSource) listVersions(writer http.ResponseWriter, query url.Values) 
 	var indexes []int
 	for index, entry := range m.entries {
 		isAfter := entry.key > keyMarker || (entry.key == keyMarker && isPastMarker)
-		if isAfter && strings.HasPrefix(entry.key, query.Get("prefix")) && (m.isUnlisted == nil || !m.isUnlisted(entry)) {
+		if isAfter && strings.HasPrefix(m.getPath(entry), query.Get("prefix")) && (m.isUnlisted == nil || !m.isUnlisted(entry)) {
 			indexes = append(indexes, index)
 		}
 		isPastMarker = isPastMarker || (entry.key == keyMarker && entry.id == idMarker)
 	}
 	if m.walksDirectories {
-		getWalkOrder := func(index int) string { return strings.ReplaceAll(m.entries[index].key, "/", "\x00") }
+		getWalkOrder := func(index int) string { return strings.ReplaceAll(m.getPath(m.entries[index]), "/", "\x00") }
 		slices.SortStableFunc(indexes, func(x, y int) int { return strings.Compare(getWalkOrder(x), getWalkOrder(y)) })
 		slices.Sort(indexes[:min(length, len(indexes))])
 	}

@@ -51,6 +51,8 @@ type source struct {
 	// isEpochstore is set by a response of another deployment, whose dates need not be in the order of its versions.
 	isEpochstore atomic.Bool
 	bucketOwner  atomic.Pointer[string] // Nil until it is read, and empty if the source does not show it.
+
+	walksDirectories, isOrderProbed atomic.Bool // See skippedKeySearch.
 }
 
 func newSource(description control.ImportSource, secretsKey *pki.SecretsKey) (*source, error) {
@@ -93,6 +95,7 @@ func (s *source) sendRequest(ctx context.Context, method, key string, query url.
 		return nil, fmt.Errorf("%w: %w", errSourceUnavailable, errors.Unwrap(err)) // Without the URL, which has the key.
 	}
 	body.body, response.Body = response.Body, body
+	s.recordServer(response.Header.Get("Server"))
 	if err := s.checkReplicationState(response.Header); err != nil {
 		return nil, errors.Join(err, body.Close())
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 )
 
@@ -117,21 +116,27 @@ func TestRequestedNameIsNoAliasOfAnotherKey(t *testing.T) {
 }
 
 func TestComparisonFindsADeletedKeyBeforeALargeDirectory(t *testing.T) {
-	for _, isDeleted := range []bool{false, true} {
-		history := []mockEntry{{"albums.zip", "v2", 2, isDeleted}, {"albums.zip", "v1", 1, false}}
-		mock := &mockSource{entries: slices.Concat(history, makeEntries("albums/", pageLength+100)), walksDirectories: true}
-		s := mock.startSource(t)
-		var violation error
-		if entries, err := readEntries(t, s, s.openCheckedListing("")); err == nil && !slices.Equal(entries, mock.entries) {
-			violation = fmt.Errorf("the comparison has %d entries and no error, expected %d", len(entries), len(mock.entries))
-		} else if !isDeleted || !errors.Is(err, errSourceInconsistent) {
-			require.NoError(t, err)
+	makeHistories := func(isDeleted bool, names ...string) (entries []mockEntry) {
+		for _, name := range names {
+			entries = append(entries, mockEntry{name, "v2", 2, isDeleted}, mockEntry{name, "v1", 1, false})
 		}
-		if isDeleted {
-			knownbug.ExpectFailure(t, "import11-01", violation)
-		} else {
-			require.NoError(t, violation)
-		}
+		return entries
+	}
+	album, seaweedFS := makeEntries("albums/", pageLength+100), map[string]string{"Server": "SeaweedFS 30GB 4.18"}
+	for name, mock := range map[string]*mockSource{
+		"live key":       {entries: slices.Concat(makeHistories(false, "albums.zip"), album)},
+		"deleted key":    {entries: slices.Concat(makeHistories(true, "albums.zip"), album), headers: seaweedFS},
+		"behind a proxy": {entries: slices.Concat(makeHistories(true, "a", "albums", "albums 2", "albums.zip"), album)},
+		"extended name":  {entries: slices.Concat(makeHistories(true, "part"), makeEntries("part-", pageLength+100)), headers: seaweedFS},
+		"nested":         {entries: slices.Concat(makeHistories(true, "albums-x.zip"), makeEntries("albums-x/", pageLength+100), album), headers: seaweedFS},
+	} {
+		t.Run(name, func(t *testing.T) {
+			mock.walksDirectories = true
+			s := mock.startSource(t)
+			if entries, err := readEntries(t, s, s.openCheckedListing("")); err != nil || !slices.Equal(entries, mock.entries) {
+				t.Errorf("the comparison has %d entries and error %v, expected %d", len(entries), err, len(mock.entries))
+			}
+		})
 	}
 }
 

@@ -21,6 +21,7 @@ import (
 	"github.com/epochstore/epochstore/internal/base/codec"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/storage/encryptedfs"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
 	"github.com/epochstore/epochstore/internal/testutil/require"
@@ -77,10 +78,12 @@ type testBatch struct {
 func openTestNode(b *testing.B) *testNode {
 	directory, onFatal := cmp.Or(*testDirectory, b.TempDir()), func(err error) { b.Error(err) }
 	n := &testNode{b: b, random: rand.New(rand.NewPCG(1, 0)), body: make([]byte, 1)}
-	var err error
-	n.log, err = segmentlog.Open(segmentlog.Options{FS: vfs.Default, Directory: filepath.Join(directory, "log"), OnFatal: onFatal})
+	keys, err := encryptedfs.ParseKeyring(make([]byte, len(encryptedfs.Keyring{}.WithNewKey().Encode()))) // Constant, for -store-directory.
 	require.NoError(b, err)
-	n.storeOptions = rowstore.Options{FS: vfs.Default, Directory: filepath.Join(directory, "rows"), Log: n.log, OnFatal: onFatal, MemoryBytes: *testMemoryBytes}
+	files := encryptedfs.New(vfs.Default, keys)
+	n.log, err = segmentlog.Open(segmentlog.Options{FS: files, Directory: filepath.Join(directory, "log"), OnFatal: onFatal})
+	require.NoError(b, err)
+	n.storeOptions = rowstore.Options{FS: files, Directory: filepath.Join(directory, "rows"), Log: n.log, OnFatal: onFatal, MemoryBytes: *testMemoryBytes}
 	n.openStore()
 	b.Cleanup(func() { require.NoError(b, errors.Join(n.store.Close(), n.log.Close())) })
 	return n

@@ -14,11 +14,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable/colblk"
 )
 
+// probeStepLength is the number of keys for which one run is probed without yielding the processor.
+const probeStepLength = 4096
+
 // keyLookup is a Pebble key, its index among the keys of the caller, and the progress of its search.
 type keyLookup struct {
 	key   []byte
 	index int
-	rank  int // Its position in key order.
+	hash  filterHash
 	// runIndex is the newest of sstableSet.runs that may have the key.
 	runIndex int
 	block    blockLocation
@@ -31,7 +34,7 @@ type blockLocation struct {
 }
 
 // visitFlushed calls visit with the flushed version of each key, which is a deletion if there is none, and is undefined
-// for a key of a dropped tree. The entry is valid during the call. pending must be in key order, and is overwritten.
+// for a key of a dropped tree. The entry is valid during the call. pending is overwritten.
 //
 // Each round locates one block per key from memory, asks the kernel to read many of them, and then searches
 // those. So the reads are in flight together, without a thread for each. Only a filter's false positive needs another round.
@@ -42,7 +45,7 @@ func (s *Store) visitFlushed(pending []keyLookup, visit func(keyLookup, entry)) 
 	}
 	defer set.lookups.Done()
 	for index := range pending {
-		pending[index].rank = index
+		pending[index].hash = makeFilterHash(pending[index].key)
 	}
 	for len(pending) > 0 && err == nil {
 		if pending, err = set.locateBlocks(pending, visit); len(pending) > 0 {
@@ -55,42 +58,69 @@ func (s *Store) visitFlushed(pending []keyLookup, visit func(keyLookup, entry)) 
 	return err
 }
 
-// locateBlocks visits the keys that no further sstable may have. It returns the others, and those of one block are adjacent.
-// It probes one run for all keys before the next, so that the run's filter stays in the processor's cache.
+// locateBlocks visits the keys that no further sstable may have. It returns the others, and those of one sstable are in the order of its blocks.
+// It probes one run for all keys before the next, so that the run's filter stays in the processor's cache. For few keys it probes several runs together.
 func (s *sstableSet) locateBlocks(pending []keyLookup, visit func(keyLookup, entry)) ([]keyLookup, error) {
-	for runIndex := range s.runs {
-		for index := range pending {
-			if lookup := &pending[index]; lookup.runIndex == runIndex {
-				if _, err := s.probeRun(lookup, (*sstableReader).loadBlockIndex); err != nil {
-					return nil, err
-				}
+	locatedCount := 0 // The located keys move to the start of pending.
+	for firstRun := 0; firstRun < len(s.runs) && locatedCount < len(pending); {
+		start, endRun := locatedCount, min(firstRun+max(1, prefetchLength/(len(pending)-locatedCount)), len(s.runs))
+		for index := start; index < len(pending); index++ {
+			if (index-start)%prefetchLength == 0 {
+				s.prefetchFilters(pending[index:min(index+prefetchLength, len(pending))], firstRun, endRun)
 			}
-			if (index+1)%sortStepLength == 0 {
+			isLocated, err := s.probeRuns(&pending[index], endRun, (*sstableReader).loadBlockIndex)
+			if err != nil {
+				return nil, err
+			}
+			if isLocated {
+				pending[index], pending[locatedCount] = pending[locatedCount], pending[index]
+				locatedCount++
+			}
+			if (index-start+1)%probeStepLength == 0 {
 				runtime.Gosched()
 			}
 		}
+		slices.SortFunc(pending[start:locatedCount], func(a, b keyLookup) int {
+			if a.block.table != b.block.table {
+				return cmp.Compare(a.block.table.number, b.block.table.number)
+			}
+			return cmp.Compare(a.block.handle.Offset, b.block.handle.Offset)
+		})
+		firstRun = endRun
 	}
-	located := pending[:0]
-	for _, lookup := range pending {
-		if lookup.runIndex < len(s.runs) {
-			located = append(located, lookup)
-		} else {
-			visit(lookup, entry{isDeletion: true})
-		}
+	for _, lookup := range pending[locatedCount:] {
+		visit(lookup, entry{isDeletion: true})
 	}
-	slices.SortFunc(located, func(a, b keyLookup) int {
-		return cmp.Or(cmp.Compare(a.runIndex, b.runIndex), cmp.Compare(a.rank, b.rank))
-	})
-	return located, nil
+	return pending[:locatedCount], nil
 }
 
-// probeRun sets the block of lookup if its run may have its key, and otherwise advances it to the next run.
-// It reports false in the latter case. If getIndex returns nil, the block is zero.
-func (s *sstableSet) probeRun(lookup *keyLookup, getIndex func(*sstableReader) (*blockIndex, error)) (mayContain bool, err error) {
-	run := s.runs[lookup.runIndex]
+// findTable returns the only sstable of a run whose bounds may include key.
+func (s *sstableSet) findTable(runIndex int, key []byte) *sstableReader {
+	run := s.runs[runIndex]
+	if len(run) == 1 {
+		return &run[0]
+	}
 	// An upper bound can be exclusive, and then equals the next sstable's lower bound.
-	table := &run[sort.Search(len(run)-1, func(index int) bool { return bytes.Compare(run[index+1].smallest, lookup.key) > 0 })]
-	if table.mayContain(lookup.key) {
+	return &run[sort.Search(len(run)-1, func(index int) bool { return bytes.Compare(run[index+1].smallest, key) > 0 })]
+}
+
+// prefetchFilters overlaps the cache misses of probing the runs in [firstRun, endRun).
+func (s *sstableSet) prefetchFilters(lookups []keyLookup, firstRun, endRun int) {
+	for runIndex := firstRun; runIndex < endRun && s.runs[runIndex][0].filter.lineCount > 0; runIndex++ {
+		for index := range lookups {
+			s.findTable(runIndex, lookups[index].key).filter.prefetchLine(lookups[index].hash)
+		}
+	}
+}
+
+// probeRuns advances lookup to the first run below endRun that may have its key, and sets its block. It reports
+// false if there is none. If getIndex returns nil, the block is zero.
+func (s *sstableSet) probeRuns(lookup *keyLookup, endRun int, getIndex func(*sstableReader) (*blockIndex, error)) (mayContain bool, err error) {
+	for ; lookup.runIndex < endRun; lookup.runIndex++ {
+		table := s.findTable(lookup.runIndex, lookup.key)
+		if !table.mayContain(lookup.key, lookup.hash) {
+			continue
+		}
 		blocks, err := getIndex(table)
 		if blocks == nil {
 			lookup.block = blockLocation{}
@@ -101,7 +131,6 @@ func (s *sstableSet) probeRun(lookup *keyLookup, getIndex func(*sstableReader) (
 			return true, nil
 		}
 	}
-	lookup.runIndex++
 	return false, nil
 }
 
@@ -139,13 +168,11 @@ func (l blockLocation) startRead() {
 func (s *Store) startRead(key []byte) {
 	if set := s.sstables.startLookup(); set != nil {
 		defer set.lookups.Done()
-		lookup := keyLookup{key: key}
+		lookups := [...]keyLookup{{key: key, hash: makeFilterHash(key)}}
+		set.prefetchFilters(lookups[:], 0, len(set.runs))
 		getLoadedBlockIndex := func(table *sstableReader) (*blockIndex, error) { return table.blockIndex.Load(), nil }
-		for mayContain := false; !mayContain && lookup.runIndex < len(set.runs); {
-			mayContain, _ = set.probeRun(&lookup, getLoadedBlockIndex)
-		}
-		if lookup.block.table != nil {
-			lookup.block.startRead()
+		if _, _ = set.probeRuns(&lookups[0], len(set.runs), getLoadedBlockIndex); lookups[0].block.table != nil {
+			lookups[0].block.startRead()
 		}
 	}
 }

@@ -10,8 +10,9 @@ import (
 
 // blockBuffers is memory for the blocks of one lookup. Pebble does not add a block that it reads there to its cache.
 type blockBuffers struct {
-	pool *block.BufferPool
-	rows colblk.DataBlockIter
+	pool  *block.BufferPool
+	rows  colblk.DataBlockIter
+	spans spanReader
 }
 
 // blocksPerLookup counts two levels of index blocks, and a data block before and after decompression.

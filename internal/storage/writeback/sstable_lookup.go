@@ -150,21 +150,16 @@ func (s *Store) readBlocks(located []keyLookup, visit func(keyLookup, entry)) (a
 	return absent, nil
 }
 
-// startBlockReads starts to load the blocks of located into the page cache, except the first, which is read next.
+// startBlockReads starts to load the blocks of located into the page cache, except the first span, which is read next.
 func startBlockReads(located []keyLookup) {
-	for index := 1; index < len(located); index++ {
-		if location := located[index].block; location != located[index-1].block {
-			location.startRead()
-		}
+	for _, index := findFirstSpan(located); index < len(located); {
+		span, count := findFirstSpan(located[index:])
+		span.startRead()
+		index += count
 	}
 }
 
-// startRead ignores errors, which the later read reports.
-func (l blockLocation) startRead() {
-	_ = l.table.file.Prefetch(int64(l.handle.Offset), int64(l.handle.Length+block.TrailerLen))
-}
-
-// startRead is blockLocation.startRead for the first block that may have a Pebble key, if the index of that block is in memory.
+// startRead is blockSpan.startRead for the first block that may have a Pebble key, if the index of that block is in memory.
 func (s *Store) startRead(key []byte) {
 	if set := s.sstables.startLookup(); set != nil {
 		defer set.lookups.Done()
@@ -172,7 +167,7 @@ func (s *Store) startRead(key []byte) {
 		set.prefetchFilters(lookups[:], 0, len(set.runs))
 		getLoadedBlockIndex := func(table *sstableReader) (*blockIndex, error) { return table.blockIndex.Load(), nil }
 		if _, _ = set.probeRuns(&lookups[0], len(set.runs), getLoadedBlockIndex); lookups[0].block.table != nil {
-			lookups[0].block.startRead()
+			lookups[0].block.getSpan().startRead()
 		}
 	}
 }
@@ -184,7 +179,13 @@ func (s *Store) searchBlocks(located []keyLookup, visit func(keyLookup, entry)) 
 	rows, current := &buffers.rows, blockLocation{}
 	defer rows.Close() // It only releases the block.
 	absent = located[:0]
-	for _, lookup := range located {
+	spanEnd := 0
+	for index, lookup := range located {
+		if index == spanEnd {
+			span, count := findFirstSpan(located[index:])
+			buffers.spans.selectSpan(span)
+			spanEnd += count
+		}
 		if lookup.block != current {
 			if err := s.openBlock(lookup.block, buffers); err != nil {
 				return nil, err
@@ -201,13 +202,13 @@ func (s *Store) searchBlocks(located []keyLookup, visit func(keyLookup, entry)) 
 	return absent, nil
 }
 
-// openBlock makes buffers.rows read the block at location. It adds nothing to the block cache, because a data block is rarely read twice.
+// openBlock makes buffers.rows read the block at location, which is in the selected span. It adds nothing to the block cache, because a data block is rarely read twice.
 func (s *Store) openBlock(location blockLocation, buffers *blockBuffers) error {
 	schema, comparer := s.writerOptions.KeySchema, s.writerOptions.Comparer
 	decodeMetadata := func(metadata *block.Metadata, data []byte) error {
 		return colblk.InitDataBlockMetadata(schema, metadata, data)
 	}
-	data, err := location.table.reader.BlockReader().Read(context.Background(), block.ReadEnv{BufferPool: buffers.pool}, nil, location.handle, blockkind.SSTableData, decodeMetadata)
+	data, err := location.table.reader.BlockReader().Read(context.Background(), block.ReadEnv{BufferPool: buffers.pool}, &buffers.spans, location.handle, blockkind.SSTableData, decodeMetadata)
 	if err != nil {
 		return err
 	}

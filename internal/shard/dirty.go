@@ -2,9 +2,11 @@ package shard
 
 import (
 	"cmp"
+	"fmt"
 
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/release"
+	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 
 //msgp:vartuple ChangeStamp DirtyEntry
@@ -125,19 +127,30 @@ func (tx *transaction) updateDirty(position uint64, size int64, content ContentC
 	})
 }
 
-// rewriteDirty stores the entry at position after update has changed it.
+// rewriteDirty stores the entry at position after update has changed it. update must not read the batch.
 func (tx *transaction) rewriteDirty(position uint64, update func(*DirtyEntry)) error {
 	page, start := &tx.buffers.dirtyPage, getPageStart(position)
 	tx.savePage(page)
-	entries, err := readQueue[DirtyEntry](tx.batch, prefixDirty, start, min(start+queuePageLength, tx.state.Dirty.Tail))
+	data, err := loadPage(tx.batch, tx.makePositionKey(prefixDirty, start))
 	if err != nil {
 		return err
 	}
-	update(&entries[position-start])
-	page.start, page.data = start, page.data[:0]
-	for index := range entries {
-		tx.appendToPage(page, &entries[index])
+	rest := data
+	for range position - start {
+		_, rest = cutPageEntry(rest)
 	}
+	value, following := cutPageEntry(rest)
+	if value == nil {
+		return fmt.Errorf("queue %c at position %d: %w", prefixDirty, position, errQueueEntryMissing)
+	}
+	var entry DirtyEntry
+	if err := decodeValue(tx.makePositionKey(prefixDirty, start), rowstore.Row{Value: value}, &entry); err != nil {
+		return err
+	}
+	update(&entry)
+	page.start, page.data = start, append(page.data[:0], data[:len(data)-len(rest)]...)
+	tx.appendToPage(page, &entry)
+	page.data = append(page.data, following...)
 	return nil
 }
 

@@ -1,17 +1,17 @@
 package shard
 
 import (
-	"bytes"
 	"context"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/pack"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 
-//msgp:ignore DirtyReader DirtyFilter DirtyObject dirtyLookup readAheadRow
+//msgp:ignore DirtyReader DirtyFilter DirtyObject dirtyLookup readAheadRow byteArena
 
 const (
 	// readAheadLength is the number of entries whose records are looked up together. The
@@ -28,6 +28,8 @@ const (
 	listStepLength = 512
 	// maxListedLength bounds the entries of one lookup, including those that the filter skips.
 	maxListedLength = 4 * readAheadLength
+	// maxArenaChunkSize is the allocation that holds the keys and values of many rows.
+	maxArenaChunkSize = 32 << 10
 )
 
 // DirtyFilter selects the objects that a DirtyReader returns. A nil function selects all.
@@ -52,11 +54,11 @@ type DirtyReader struct {
 	next        chan dirtyLookup // Nil unless the next one runs in the background.
 }
 
-// dirtyLookup holds consecutive entries, and the rows of the selected ones.
+// dirtyLookup holds the selected entries of [start, end) with their rows. It has the other entries only for DirtyFilter.OnSkip.
 type dirtyLookup struct {
 	entries    []DirtyEntry
 	rows       []readAheadRow
-	end        uint64 // The position after entries.
+	start, end uint64
 	nextLength int    // The number of rows that the next lookup selects.
 	err        error
 	// groupedCount is the initial length of entries, if groupByObject has reordered them, and otherwise zero.
@@ -102,10 +104,13 @@ func (r *DirtyReader) Close() {
 
 // GetPosition returns a position below which Read has returned or skipped every entry.
 func (r *DirtyReader) GetPosition() uint64 {
-	if len(r.entries) == 0 {
+	switch {
+	case len(r.entries) == 0:
 		return r.end
+	case r.groupedCount > 0:
+		return r.start
 	}
-	return r.end - uint64(max(len(r.entries), r.groupedCount))
+	return r.entries[0].Position
 }
 
 // Read returns up to maxCount further objects without their bodies, and stops once those reach maxBodyBytes or the
@@ -201,14 +206,15 @@ func (r *DirtyReader) readAhead() error {
 
 // lookUpEntries reads the entries from position from on, until it has selected about length of them.
 func (r *DirtyReader) lookUpEntries(from uint64, length int) dirtyLookup {
-	entries, selected, err := r.listEntries(from, length)
+	entries, selected, end, err := r.listEntries(from, length)
 	if err != nil {
 		return dirtyLookup{err: err}
 	}
 	rows, rowKeys, current := make([]readAheadRow, len(selected)), make([][]byte, len(selected)), r.shard.getView()
+	arena := byteArena{chunkSize: min(len(rows)*maxReadAheadValueSize/2, maxArenaChunkSize)}
 	for index := range rows {
 		entry := &entries[selected[index]]
-		rowKeys[index] = makeRecordKey(entry.Key)
+		rowKeys[index] = appendObjectKey(arena.allocate(objectKeyHeaderSize+len(entry.Key.Name)), prefixRecord, entry.Key)
 		rows[index].entry, rows[index].rowKey = entry, rowKeys[index]
 		if rows[index].covering, err = current.findCoveringVersion(entry.Key); err != nil {
 			return dirtyLookup{err: err}
@@ -220,13 +226,13 @@ func (r *DirtyReader) lookUpEntries(from uint64, length int) dirtyLookup {
 	}
 	err = getRows(rowKeys, func(index int, row rowstore.Row) {
 		if rows[index].isOversized = len(row.Value) > maxReadAheadValueSize; !rows[index].isOversized {
-			rows[index].Row, rows[index].exists = rowstore.Row{Value: bytes.Clone(row.Value), Body: row.Body}, true
+			rows[index].Row, rows[index].exists = rowstore.Row{Value: append(arena.allocate(len(row.Value)), row.Value...), Body: row.Body}, true
 		}
 	})
 	if err == nil {
 		err = r.markUnits(rows)
 	}
-	lookup := dirtyLookup{entries: entries, rows: rows, end: from + uint64(len(entries)), nextLength: min(2*length, readAheadLength), err: err}
+	lookup := dirtyLookup{entries: entries, rows: rows, start: from, end: end, nextLength: min(2*length, readAheadLength), err: err}
 	if r.Filter.GroupsUnits {
 		lookup.groupByObject()
 	}
@@ -244,25 +250,51 @@ func isRereadInUnit(rows []readAheadRow) bool {
 	return 2*count > len(rows)
 }
 
-// listEntries returns the entries of a lookup, and the indexes of those that the filter selects.
-func (r *DirtyReader) listEntries(start uint64, length int) (entries []DirtyEntry, selected []int, _ error) {
-	entries = make([]DirtyEntry, 0, min(r.to-start, uint64(length+listStepLength)))
-	for from, end := start, min(r.to, start+maxListedLength); from < end && len(selected) < length; from += listStepLength {
-		if from > start {
+// listEntries returns the entries of a lookup, the indexes of those that the filter selects, and the position after the last one that it read.
+func (r *DirtyReader) listEntries(start uint64, length int) (entries []DirtyEntry, selected []int, end uint64, _ error) {
+	limit, table := min(r.to, start+maxListedLength), &rowstore.BufferedReader{Table: r.shard.table.Load()}
+	capacity := min(limit-start, uint64(length+listStepLength))
+	entries, selected = make([]DirtyEntry, 0, capacity), make([]int, 0, capacity)
+	for end = start; end < limit && len(selected) < length; {
+		if end > start {
 			runtime.Gosched()
 		}
-		listed, err := r.shard.ListDirty(from, min(from+listStepLength, end))
-		if err != nil {
-			return nil, nil, err
+		count := int(min(listStepLength, limit-end))
+		entries = slices.Grow(entries, count)
+		listed := entries[len(entries):][:count]
+		clear(listed)
+		if err := prefetchQueue(table.Table, prefixDirty, end, end+uint64(count)); err != nil {
+			return nil, nil, 0, err
+		}
+		if err := readQueueInto(table, prefixDirty, end, listed); err != nil {
+			return nil, nil, 0, err
 		}
 		for index := range listed {
 			if r.Filter.SelectsEntry == nil || r.Filter.SelectsEntry(&listed[index]) {
-				selected = append(selected, len(entries)+index)
+				selected = append(selected, len(entries))
+			} else if r.Filter.OnSkip == nil {
+				continue
 			}
+			entries = append(entries, listed[index]) // It overwrites no later element of listed.
 		}
-		entries = append(entries, listed...)
+		end += uint64(count)
 	}
-	return entries, selected, nil
+	return entries, selected, end, nil
+}
+
+// byteArena divides chunks among small slices, which costs the allocator and the garbage collector less than one object for each.
+type byteArena struct {
+	chunkSize int
+	free      []byte
+}
+
+// allocate returns an empty slice with a capacity of size.
+func (a *byteArena) allocate(size int) (allocated []byte) {
+	if size > len(a.free) {
+		a.free = make([]byte, max(size, a.chunkSize))
+	}
+	allocated, a.free = a.free[:0:size], a.free[size:]
+	return allocated
 }
 
 // markUnits sets needsUnit, the groups and the siblings of rows, which have been read.

@@ -102,24 +102,45 @@ func readQueue[T any, P interface {
 	msgp.Unmarshaler
 }](reader rowReader, prefix byte, from, to uint64) ([]T, error) {
 	entries := make([]T, to-from)
+	if err := readQueueInto[T, P](reader, prefix, from, entries); err != nil {
+		return nil, err
+	}
+	return entries, nil
+}
+
+// readQueueInto is readQueue into entries, which must be zero.
+func readQueueInto[T any, P interface {
+	*T
+	msgp.Unmarshaler
+}](reader rowReader, prefix byte, from uint64, entries []T) error {
+	to := from + uint64(len(entries))
 	var key, page []byte
 	for position := getPageStart(from); position < to && from < to; position++ {
 		if position == getPageStart(position) {
 			key = appendPositionKey(slices.Grow(key[:0], 1+8), prefix, position)
 			var err error
 			if page, err = loadPage(reader, key); err != nil {
-				return nil, err
+				return err
 			}
 		}
 		var value []byte
 		if value, page = cutPageEntry(page); value == nil {
-			return nil, fmt.Errorf("queue %c at position %d: %w", prefix, position, errQueueEntryMissing)
+			return fmt.Errorf("queue %c at position %d: %w", prefix, position, errQueueEntryMissing)
 		}
 		if position >= from {
 			if err := decodeValue(key, rowstore.Row{Value: value}, P(&entries[position-from])); err != nil {
-				return nil, err
+				return err
 			}
 		}
 	}
-	return entries, nil
+	return nil
+}
+
+// prefetchQueue loads the pages of the entries in [from, to) into memory. Consecutive pages share the blocks of the index.
+func prefetchQueue(table *rowstore.Table, prefix byte, from, to uint64) error {
+	var pageKeys [][]byte
+	for start := getPageStart(from); start < to; start += queuePageLength {
+		pageKeys = append(pageKeys, appendPositionKey(make([]byte, 0, 1+8), prefix, start))
+	}
+	return table.Prefetch(pageKeys)
 }

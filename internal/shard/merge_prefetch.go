@@ -78,16 +78,17 @@ func (s *Shard) prefetchWrittenRecords(commands []multiraft.Command) error {
 	if len(commands) < minPrefetchedCommandCount {
 		return nil
 	}
-	var rowKeys [][]byte
+	var write Write
+	rowKeys := make([][]byte, 0, len(commands))
 	for index := range commands {
-		if _, data := cutClockPrefix(commands[index].Data); len(data) == 0 || commandKind(data[0]) != kindWrite {
+		_, data := cutClockPrefix(commands[index].Data)
+		if len(data) == 0 || commandKind(data[0]) != kindWrite {
 			continue
 		}
-		command, _, err := s.buffers.commands.decode(commands[index].Data)
-		if err != nil {
+		if err := write.decodeKey(data[1:]); err != nil {
 			return err
 		}
-		rowKeys = command.(*Write).appendRowKeys(rowKeys)
+		rowKeys = write.appendRowKeys(rowKeys)
 	}
 	return s.table.Load().Prefetch(rowKeys)
 }

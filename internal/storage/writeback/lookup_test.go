@@ -3,6 +3,7 @@ package writeback
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"strings"
 	"sync"
@@ -110,6 +111,37 @@ func TestGetManyStartsAllReadsBeforeItWaitsForOne(t *testing.T) {
 		require.NoError(t, store.OpenTree(1).GetMany(keys, func(int, []byte) { foundCount++ }))
 		if foundCount != len(keys) {
 			t.Errorf("GetMany found %d rows, expected %d", foundCount, len(keys))
+		}
+	})
+}
+
+func TestLookupsReadSmallBlocksAndJoinAdjacentOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const keyCount, maxBlockSize = 100, 5 << 10
+		store, disk := openUncachedStore(t)
+		tree, rows := store.OpenTree(1), map[string]string{}
+		var keys [][]byte
+		batch := tree.NewBatch()
+		for number := range keyCount {
+			key := fmt.Sprintf("1-%03d", number)
+			keys, rows[key] = append(keys, []byte(key)), strings.Repeat(key, 100) // Options.IsReadSoon rejects an even length.
+			batch.Set(keys[number], []byte(rows[key]))
+		}
+		require.NoError(t, errors.Join(batch.Commit(), store.Flush()))
+		synctest.Wait()
+		var readSizes []int
+		disk.afterRead.Store(new(func(data []byte) { readSizes = append(readSizes, len(data)) }))
+
+		rand.New(rand.NewPCG(1, 0)).Shuffle(keyCount, func(a, b int) { keys[a], keys[b] = keys[b], keys[a] })
+		actual := map[string]string{}
+		require.NoError(t, tree.GetMany(keys, func(index int, value []byte) { actual[string(keys[index])] = string(value) }))
+		if !maps.Equal(actual, rows) || len(readSizes) != 1 {
+			t.Errorf("GetMany found %d rows with reads of %v bytes, expected %d rows with one read", len(actual), readSizes, keyCount)
+		}
+		readSizes = nil
+		requireRow(t, tree.Get, "1-050", rows)
+		if len(readSizes) != 1 || readSizes[0] > maxBlockSize {
+			t.Errorf("Get made reads of %v bytes, expected one of at most %d", readSizes, maxBlockSize)
 		}
 	})
 }

@@ -27,14 +27,6 @@ func (s *sortedLists[T]) addList(elements []T, compare func(a, b T) int) {
 	}
 }
 
-// mergeAll returns all elements in order.
-func (s *sortedLists[T]) mergeAll(compare func(a, b T) int) (merged []T) {
-	for _, list := range slices.Backward(*s) {
-		merged = mergeLists(list, merged, compare)
-	}
-	return merged
-}
-
 func mergeLists[T any](a, b []T, compare func(a, b T) int) []T {
 	merged := make([]T, 0, len(a)+len(b))
 	for len(a) > 0 && len(b) > 0 {

@@ -24,8 +24,12 @@ const (
 func (w *worker) collectTombstones(ctx context.Context) error {
 	ctx = scheduler.WithClass(ctx, scheduler.ClassMaintenance)
 	stable, err := w.getStableVersion()
-	if err != nil || stable.Epoch < w.Shard.GetEpoch() { // A drain is the better use of the CPU.
+	if err != nil {
 		return err
+	}
+	if stable.Epoch < w.Shard.GetEpoch() { // A drain is the better use of the CPU.
+		w.deferralStart = time.Time{}
+		return nil
 	}
 	configuration := w.options.GetConfiguration()
 	command, err := w.planCollection(configuration, stable, w.options.Now().UnixMilli(), tombstonesPerCommand)

@@ -1,6 +1,7 @@
 package object
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -23,6 +24,8 @@ const (
 	ResetsGrants
 	// CarriesHeadersAndTags says that it changes no header and no tag.
 	CarriesHeadersAndTags
+	// CarriesDigests says that it restates a header for which IsDigestHeader is true. It applies from release.VersionRecoveryRules.
+	CarriesDigests
 )
 
 // Has reports whether the set contains any member of other.
@@ -37,6 +40,12 @@ func FindCarriedState(requested *Record, registers Registers, source *Record, ow
 	}
 	if registers.Has(HeadersRegister) && slices.ContainsFunc(headers, isRestatedContentHeader) {
 		state |= CarriesContentHeaders
+	}
+	isRestatedDigest := func(header Pair) bool {
+		return IsDigestHeader(header.Name) && slices.Contains(source.Headers.Values, header)
+	}
+	if registers.Has(HeadersRegister) && slices.ContainsFunc(headers, isRestatedDigest) {
+		state |= CarriesDigests
 	}
 	if registers.Has(ACLRegister) && grants.Restates(source.ACL.Grants, owner) {
 		state |= CarriesGrants
@@ -65,6 +74,16 @@ func IsContentHeader(name string) bool {
 		return name == "content-encoding"
 	}
 	return slices.ContainsFunc(contentMetadataMarkers[:], func(marker string) bool { return strings.Contains(suffix, marker) })
+}
+
+// digestNamePattern matches a word that names a digest or its algorithm. It matches neither "hashtags" nor "shared".
+// The pattern is part of the log's format.
+var digestNamePattern = regexp.MustCompile(`sha[-_]?[1235]|crc[-_]?(32|64)|blake[23]|xxh|digest|fingerprint|(^|[^a-z])(sha|crc|etag|hash|contenthash|filehash)([^a-z]|$)`)
+
+// IsDigestHeader reports whether the lower-case name is that of user metadata with a digest of the bytes, beyond those that IsContentHeader knows.
+func IsDigestHeader(name string) bool {
+	suffix, isUserMetadata := strings.CutPrefix(name, "x-amz-meta-")
+	return isUserMetadata && digestNamePattern.MatchString(suffix)
 }
 
 // selectComparedHeaders returns headers in order, without those in which a client's copy differs from its source unasked:

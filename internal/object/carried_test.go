@@ -45,6 +45,17 @@ func TestContentHeadersIncludeDigestsAndEnvelopes(t *testing.T) {
 	}
 }
 
+func TestDigestHeadersAreRecognizedByTheWordsOfTheirNames(t *testing.T) {
+	for suffix, expected := range map[string]bool{
+		"sha256": true, "content-sha-1": true, "crc32c": true, "content_hash": true, "source-etag": true, "digest": true,
+		"hashtags": false, "geohash": false, "shared": false, "imagetag": false, "caption": false,
+	} {
+		if IsDigestHeader("x-amz-meta-"+suffix) != expected {
+			t.Errorf("IsDigestHeader is %t for the metadata %q, expected %t", !expected, suffix, expected)
+		}
+	}
+}
+
 func TestACLCodecKeepsAndClearsResetGrants(t *testing.T) {
 	public, version := Grants{{Grantee: AllUsers, Permission: PermissionRead}}, Version{Epoch: 2, Sequence: 1}
 	var decoded ACL

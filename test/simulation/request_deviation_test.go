@@ -25,11 +25,30 @@ func TestHeaderEditKeepsTheTypeAndDigestOfAnUnshippedUpload(t *testing.T) {
 		})
 		response := f.readSubresource("photo", "")
 		body, contentType, digest := string(response.Body), string(response.Header.ContentType()), string(response.Header.Peek(digestHeader))
-		var violation error
 		if contentType != "image/"+body || digest != body {
-			violation = fmt.Errorf("the body %q has Content-Type %q and %s %q, expected those of its upload", body, contentType, digestHeader, digest)
+			f.t.Errorf("the body %q has Content-Type %q and %s %q, expected those of its upload", body, contentType, digestHeader, digest)
 		}
-		knownbug.ExpectFailure(f.t, "K-20", violation)
+	})
+}
+
+func TestHeaderEditWithoutADigestKeepsTheTypeOfAnUnshippedUpload(t *testing.T) {
+	runVersionTest(t, func(f versionFixture) {
+		oldType := s3client.Header{Name: "content-type", Value: "image/png"}
+		f.sendPut("photo", "", []byte("png"), oldType)
+		f.runFailback(func(topology.Site) {
+			f.sendPut("photo", "", []byte("jpeg"), s3client.Header{Name: "content-type", Value: "image/jpeg"})
+		}, func(topology.Site) {
+			f.sendPut("photo", "", nil, makeSelfCopyHeaders("photo", "", oldType, s3client.Header{Name: "x-amz-meta-caption", Value: "summer"})...)
+		})
+		response := f.readSubresource("photo", "")
+		if caption := string(response.Header.Peek("x-amz-meta-caption")); caption != "summer" {
+			f.t.Errorf("the object has the caption %q, expected that of the acknowledged edit", caption)
+		}
+		var violation error
+		if contentType := string(response.Header.ContentType()); contentType != "image/jpeg" {
+			violation = fmt.Errorf("the body %q has Content-Type %q, expected that of its upload", response.Body, contentType)
+		}
+		knownbug.ExpectFailure(f.t, "K-20-type", violation)
 	})
 }
 

@@ -69,21 +69,24 @@ func isDeleteMarker(record *object.Record) bool {
 	return record.IsVisible() && record.Content.Flags.IsDeleteMarker()
 }
 
-// isRemovalHeld reports whether the content of row is held when the change at version removal replaces it.
+// isRemovalHeld reports whether the content of row is held when successor replaces it.
 // Purged content is never held, because row.Record includes the prefix tombstones.
-func (tx *transaction) isRemovalHeld(row *recordRow, removal object.Version) bool {
+func (tx *transaction) isRemovalHeld(row *recordRow, successor *object.Content) bool {
 	rule := &tx.hold
 	if rule.epoch == 0 || !row.Record.HasContent() || row.Record.Content.GetOrigin().Epoch > rule.epoch || !row.key.IsObjectOrVersion() {
 		return false
 	}
 	// The content of a restored shard may have been removed long before the failover. If it was not, the peer holds it,
 	// unless the peer lacked a change of it, or removed it by a change that was unshipped at the failover.
-	return !rule.isRestore || row.IsRetained || (removal.Epoch <= rule.epoch && isInBacklog(rule.peerBacklogStarts, removal))
+	// Even then the content is outdated if that change has replaced a later one that had shipped.
+	removal, replaced := successor.Version, successor.GetReplacedVersion()
+	isOutdated := replaced.After(row.Record.Content.Version) && !isInBacklog(rule.peerBacklogStarts, replaced)
+	return !rule.isRestore || row.IsRetained || (removal.Epoch <= rule.epoch && isInBacklog(rule.peerBacklogStarts, removal) && !isOutdated)
 }
 
-// holdOrReleaseContent disposes of the content that row is giving up for the change at version removal.
-func (tx *transaction) holdOrReleaseContent(row *recordRow, removal object.Version) error {
-	if !tx.isRemovalHeld(row, removal) {
+// holdOrReleaseContent disposes of the content that row is giving up for successor.
+func (tx *transaction) holdOrReleaseContent(row *recordRow, successor *object.Content) error {
+	if !tx.isRemovalHeld(row, successor) {
 		return tx.releaseContent(row)
 	}
 	retained, err := tx.loadRetained(makeRetainedKey(row.key, row.storedVersion))

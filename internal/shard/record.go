@@ -111,7 +111,7 @@ func (tx *transaction) replaceRecord(row *recordRow, record *object.Record, body
 	}
 	if record.Content.Version != row.storedVersion {
 		tx.watches.recordReplacement(row.key, &row.Record)
-		if err := tx.holdOrReleaseContent(row, record.Content.Version); err != nil {
+		if err := tx.holdOrReleaseContent(row, &record.Content); err != nil {
 			return err
 		}
 		row.body = body

@@ -59,18 +59,22 @@ func TestUndoRevivesNoKeyWhoseLastVersionWasRemovedAfterThePeriod(t *testing.T) 
 	})
 }
 
-// The seed of cluster b predates an overwrite that shipped, and an unshipped delete follows that.
-func TestUndoAfterShardRestoreWritesNoContentOlderThanTheDeletedOne(t *testing.T) {
+// runUndoAfterShardRestore returns the content of "key" after an undo. The seed of cluster b predates an overwrite that shipped,
+// and the unshipped writes of writeUnshipped and a delete follow that. The undo must restore "control", whose seed is current.
+func runUndoAfterShardRestore(t *testing.T, writeUnshipped func(versionFixture)) (body string) {
 	const a, b = topology.ClusterA, topology.ClusterB
 	runVersionTest(t, func(f versionFixture) {
 		f.putResource("key", "", "outdated")
+		f.putResource("control", "", "current")
 		require.NoError(f.t, f.waitForStatus(chaos.CheckDrained))
 		time.Sleep(pastLease)
 		revertDisks := f.backUpDisks(b)
 		f.putResource("key", "", "current")
 		require.NoError(f.t, f.waitForStatus(chaos.CheckDrained))
 		heal := f.cutRoutes(isBetweenClusters)
+		writeUnshipped(f)
 		f.deleteVersion(a, "key", "")
+		f.deleteVersion(a, "control", "")
 		require.Value(f.operator.Failover(newRecoveryContext(f.t), b))
 		revertDisks()
 		heal()
@@ -78,10 +82,22 @@ func TestUndoAfterShardRestoreWritesNoContentOlderThanTheDeletedOne(t *testing.T
 		require.NoError(f.t, f.waitForStatus(chaos.CheckDrained))
 		require.Value(f.admin.UndoRemovals(f.t.Context(), firstEpochUndo, func(key admin.UndoneKey) error { return key.Error }))
 		require.NoError(f.t, f.waitForStatus(chaos.CheckDrained))
-		var violation error
-		if body := f.sendToNode(0, s3client.Request{Method: http.MethodGet, Key: "key"}).Body; string(body) == "outdated" {
-			violation = errors.New("the undo restored content that an upload had replaced before the delete")
-		}
-		knownbug.ExpectFailure(f.t, "K-23", violation)
+		f.requireStatus(b, s3client.Request{Method: http.MethodGet, Key: "control"}, http.StatusOK, "a read of the key whose seed was current")
+		body = string(f.sendToNode(0, s3client.Request{Method: http.MethodGet, Key: "key"}).Body)
 	})
+	return body
+}
+
+func TestUndoAfterShardRestoreWritesNoContentOlderThanTheDeletedOne(t *testing.T) {
+	if runUndoAfterShardRestore(t, func(versionFixture) {}) == "outdated" {
+		t.Error("the undo restored content that an upload had replaced before the delete")
+	}
+}
+
+func TestUndoAfterShardRestoreWritesNoContentOlderThanTheLastShippedOne(t *testing.T) {
+	var violation error
+	if runUndoAfterShardRestore(t, func(f versionFixture) { f.putResource("key", "", "unshipped") }) == "outdated" {
+		violation = errors.New("the undo restored content that a shipped upload had replaced before the failover")
+	}
+	knownbug.ExpectFailure(t, "K-23-unshipped-upload", violation)
 }

@@ -26,8 +26,8 @@ status 0 only if every earlier change is in both clusters. Progress goes to stan
 An object of which one cluster has no record is "missing". It may have been
 deleted there, so --repair copies it only from a cluster named in --restore-from.
 
---quick takes seconds in a store of any size. It compares a digest that each shard
-updates with every write, and reads the records only of the shards that differ.
+--quick takes seconds with any number of objects. It compares a digest that each shard
+updates with every write, and reads only open uploads and the shards that differ.
 
 --bodies also reads every body in both clusters, repairs the corrupt ones, and
 names the objects that a cluster cannot read.`,

@@ -21,12 +21,28 @@ type shardComparison struct {
 
 func (s *shardComparison) compareShard(ctx context.Context) error {
 	if s.options.IsQuick {
-		if isFinished, err := s.compareDigests(ctx); isFinished || err != nil {
+		isFinished, err := s.compareDigests(ctx)
+		if err != nil || (isFinished && !s.includesUploads) {
 			return err
 		}
+		if isFinished { // The digests omit uploads and parts, whose namespaces precede that of prefixes.
+			return s.compareRange(ctx, object.NamespaceUploads.GetFirstKey(), new(object.NamespacePrefixes.GetFirstKey()))
+		}
 	}
-	for from := new(object.Key); from != nil; {
-		keys, digests, err := s.digestCommonRange(ctx, *from)
+	if err := s.compareRange(ctx, object.Key{}, nil); err != nil {
+		return err
+	}
+	s.updateProgress(func() {
+		s.progress.FinishedShardCount++
+		s.result.ScannedShardCount++
+	})
+	return nil
+}
+
+// compareRange scans the keys from first up to, but excluding, end. A nil end is that of the shard.
+func (s *shardComparison) compareRange(ctx context.Context, first object.Key, end *object.Key) error {
+	for from := &first; from != end; {
+		keys, digests, err := s.digestCommonRange(ctx, *from, end)
 		if err != nil {
 			return err
 		}
@@ -48,17 +64,13 @@ func (s *shardComparison) compareShard(ctx context.Context) error {
 		})
 		from = keys.To
 	}
-	s.updateProgress(func() {
-		s.progress.FinishedShardCount++
-		s.result.ScannedShardCount++
-	})
 	return nil
 }
 
 // digestCommonRange returns both clusters' digests of one range that starts at
-// from. A cluster that stops early shortens the range, and the other repeats.
-func (s *shardComparison) digestCommonRange(ctx context.Context, from object.Key) (keys keyRange, digests [2]*rangeDigest, err error) {
-	keys.From, keys.IncludesUploads = from, s.includesUploads
+// from. Its To is end, unless a cluster stops early. That shortens the range, and the other repeats.
+func (s *shardComparison) digestCommonRange(ctx context.Context, from object.Key, end *object.Key) (keys keyRange, digests [2]*rangeDigest, err error) {
+	keys.From, keys.To, keys.IncludesUploads = from, end, s.includesUploads
 	for index := 0; digests[index] == nil; index = 1 - index {
 		digests[index], err = callShard[*rangeDigest](ctx, s.client, shardAddress{topology.Clusters[index], s.id}, methodDigestRange, keys)
 		if err != nil {

@@ -35,11 +35,11 @@ func handleStub[Input, Output any](server *transport.Transport, method transport
 	})
 }
 
-func verifyRecords(t *testing.T, records [2]keyedRecords, hasLocalUploads bool) *VerifyResult {
+func verifyRecords(t *testing.T, records [2]keyedRecords, hasLocalUploads bool, options VerifyOptions) *VerifyResult {
 	network := transporttest.NewNetwork(t, topology.NewNodeID(topology.ClusterA, 0), topology.NewNodeID(topology.ClusterB, 0))
 	clusters := map[topology.Site]*control.Cluster{topology.ClusterA: {}, topology.ClusterB: {}}
 	report := nodeReport{
-		Deployment: &deployment{ShardCount: 1, Nodes: network.Nodes, Clusters: clusters, ClusterVersion: release.VersionKeyUnits},
+		Deployment: &deployment{ShardCount: 1, Nodes: network.Nodes, Clusters: clusters, ClusterVersion: release.VersionSettledKeys},
 		Shards:     []ShardReport{{Status: shard.Status{Version: newVersion(2, 0), Shipped: newVersion(2, 0)}, HasLocalUploads: hasLocalUploads}},
 	}
 	for index, node := range network.Nodes {
@@ -51,11 +51,22 @@ func verifyRecords(t *testing.T, records [2]keyedRecords, hasLocalUploads bool) 
 			return listRange(ctx, source, request)
 		})
 		handleStub(server, methodGetRecord, func(_ context.Context, key object.Key) (*object.Record, error) { return source[key], nil })
+		handleStub(server, methodStartRecording, func(context.Context, struct{}) (string, error) { return "recording", nil })
+		handleStub(server, methodListRecordedKeys, func(context.Context, recordingRequest) (recordedKeys, error) { return recordedKeys{IsValid: true}, nil })
+		handleStub(server, methodFinishRecording, func(context.Context, recordingRequest) (recordingResult, error) {
+			return recordingResult{IsValid: true}, nil
+		})
 	}
-	return require.Value(NewClient(network.StartTransport(transport.Operator), network.Nodes).Verify(t.Context(), VerifyOptions{}))
+	return require.Value(NewClient(network.StartTransport(transport.Operator), network.Nodes).Verify(t.Context(), options))
 }
 
-func TestVerifyComparesOpenUploads(t *testing.T) {
+func TestVerifyComparesOpenUploads(t *testing.T) { testOpenUploads(t, VerifyOptions{}) }
+
+func TestQuickVerifyComparesOpenUploads(t *testing.T) {
+	testOpenUploads(t, VerifyOptions{IsQuick: true})
+}
+
+func testOpenUploads(t *testing.T, options VerifyOptions) {
 	upload := object.Key{Bucket: 1, Name: "video"}.MakeUploadKey(object.UploadID{1})
 	part, record, laterAbort := upload.MakePartKey(1), newRecord(newVersion(1, 1)), new(object.NewTombstone(newVersion(2, 1)))
 	complete := keyedRecords{upload: record, part: record}
@@ -72,7 +83,10 @@ func TestVerifyComparesOpenUploads(t *testing.T) {
 		"upload of release 1.0.0": {hasLocalUploads: true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			result := verifyRecords(t, test.records, test.hasLocalUploads)
+			result := verifyRecords(t, test.records, test.hasLocalUploads, options)
+			if isScanned := result.ScannedShardCount > 0; isScanned == options.IsQuick {
+				t.Errorf("%s: %d shards were scanned with IsQuick = %t", name, result.ScannedShardCount, options.IsQuick)
+			}
 			shouldAgree := test.expectedDifferenceCount == 0 && !test.hasLocalUploads
 			if result.Agree != shouldAgree || len(result.Differences) != test.expectedDifferenceCount || result.Objects[topology.ClusterB] != 0 {
 				t.Errorf("%s: the result is %+v, expected Agree = %t, %d differences and no object", name, result, shouldAgree, test.expectedDifferenceCount)

@@ -39,6 +39,9 @@ func (k Key) Compare(other Key) int {
 	return cmp.Or(cmp.Compare(k.Bucket, other.Bucket), strings.Compare(k.Name, other.Name))
 }
 
+// GetFirstKey returns the lowest key in n.
+func (n Namespace) GetFirstKey() Key { return Key{}.makeKey(n, "") }
+
 // GetNamespace returns the namespace of k.
 func (k Key) GetNamespace() Namespace { return Namespace(k.Bucket >> namespaceShift) }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -58,7 +59,7 @@ type DrainedKey struct {
 type DrainQuery struct {
 	Epoch           object.Epoch // As in GetDrainReport.
 	Bucket, Prefix  string       // An empty Bucket selects all.
-	IsExactKey      bool         // Prefix is the whole key of an object.
+	IsExactKey      bool         // Prefix is the whole key of an object. It also selects the purges that cover that key.
 	OnlySuperseded  bool
 	MaxKeysPerShard int // Zero is unlimited.
 }
@@ -66,7 +67,8 @@ type DrainQuery struct {
 // admitsKey reports whether key, which has q.Prefix, belongs in the results of one shard.
 func (q DrainQuery) admitsKey(key object.Key, results map[object.Key]keyResult) bool {
 	if q.IsExactKey {
-		return key.IsObjectOrVersion() && key.GetObjectKey().Name == q.Prefix
+		name := key.GetObjectKey().Name
+		return name == q.Prefix || (!key.IsObjectOrVersion() && strings.HasPrefix(q.Prefix, name))
 	}
 	_, found := results[key]
 	return found || q.MaxKeysPerShard == 0 || len(results) < q.MaxKeysPerShard

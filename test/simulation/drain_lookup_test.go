@@ -36,3 +36,18 @@ func TestLookupShowsTheSupersededChangeOfAnOlderVersion(t *testing.T) {
 		}
 	})
 }
+
+func TestLookupShowsThePurgeThatCoversAKey(t *testing.T) {
+	runVersionTest(t, func(f versionFixture) {
+		f.putResource("album/photo", "", "content")
+		f.runFailback(func(site topology.Site) {
+			for _, prefix := range []string{"album/", "album/photo/thumbnails/"} {
+				f.requireStatus(site, s3client.Request{Method: http.MethodDelete, Key: prefix, Query: "purge="}, http.StatusOK, "a purge")
+			}
+		}, func(topology.Site) {})
+		changes := require.Value(f.admin.LookUpDrainedObject(f.t.Context(), 1, "simulation", "album/photo")).Changes
+		if len(changes) != 1 || changes[0].Operation != admin.DrainPurge || changes[0].Key != "album/" {
+			f.t.Errorf("the lookup has the changes %+v, expected only the purge of album/", changes)
+		}
+	})
+}

@@ -47,6 +47,7 @@ function renderReport(report) {
 
 function describeChange(change, epoch) {
   return [
+    change.is_prefix && `A purge of the prefix "${change.key}".`,
     change.version_id && `Version ${change.version_id}.`,
     change.applied && `Applied: ${change.applied.join(", ")}.`,
     change.superseded && `Superseded by a later write: ${change.superseded.join(", ")}.`,

@@ -27,8 +27,12 @@ func formatNotifications(status *admin.Status) string {
 	}
 	var text strings.Builder
 	text.WriteString("\nNOTIFICATIONS OF\tTARGET\tEVENTS BEHIND\tTIME BEHIND\tFAILED ATTEMPTS\n")
+	var qualifier string
+	if status.IsNotificationLagPartial {
+		qualifier = "at least "
+	}
 	for _, delivery := range status.Notifications {
-		fmt.Fprintf(&text, "%s\t%s\t%d\t%s\t%d\n", delivery.Bucket, delivery.Target, delivery.LagEvents, admin.FormatSeconds(delivery.LagSeconds), delivery.FailureCount)
+		fmt.Fprintf(&text, "%s\t%s\t%s%d\t%s%s\t%d\n", delivery.Bucket, delivery.Target, qualifier, delivery.LagEvents, qualifier, admin.FormatSeconds(delivery.LagSeconds), delivery.FailureCount)
 	}
 	return text.String()
 }

@@ -54,7 +54,7 @@ func (d *diagnoser) checkBacklog(site topology.Site) {
 	}
 }
 
-// DescribeUnshipped describes the backlog of a cluster in one sentence.
+// DescribeUnshipped describes the backlog of a cluster in one or two sentences.
 func (s *Status) DescribeUnshipped(site topology.Site) string {
 	formatBacklog := func(objectCount, byteCount int64, ageSeconds float64) string {
 		if objectCount == 0 {
@@ -69,7 +69,8 @@ func (s *Status) DescribeUnshipped(site topology.Site) string {
 	case reported == nil:
 		return fmt.Sprintf("Unshipped on %s: unknown.", site)
 	default:
-		return fmt.Sprintf("Unshipped on %s, as last reported%s: %s.", site,
-			formatIf(!reported.ReportedAt.IsZero(), " at %s", reported.ReportedAt.UTC().Format(time.RFC3339)), formatBacklog(reported.Objects, reported.Bytes, reported.AgeSeconds))
+		return fmt.Sprintf("Unshipped on %s, as last reported%s: %s.%s", site,
+			formatIf(!reported.ReportedAt.IsZero(), " at %s", reported.ReportedAt.UTC().Format(time.RFC3339)), formatBacklog(reported.Objects, reported.Bytes, reported.AgeSeconds),
+			formatIf(reported.MayLackWrites, " Its later writes are unknown."))
 	}
 }

@@ -17,7 +17,7 @@ const (
 	maxRelayedHistory = time.Minute
 )
 
-// HistoryPoint describes the HistoryInterval around Time. A cluster is absent unless most of its nodes have a sample.
+// HistoryPoint describes the HistoryInterval around Time. A cluster is absent if none of its nodes has a sample.
 type HistoryPoint struct {
 	Time     time.Time                         `json:"time"`
 	Clusters map[topology.Site]*ClusterHistory `json:"clusters"`
@@ -26,6 +26,8 @@ type HistoryPoint struct {
 // ClusterHistory is one cluster's part of a HistoryPoint.
 type ClusterHistory struct {
 	Traffic *Traffic `json:"traffic"`
+	// MissingNodeCount is the number of nodes without a sample. Traffic lacks their requests.
+	MissingNodeCount int `json:"missing_nodes"`
 	// BacklogObjects is nil unless every shard had a leader that has a sample.
 	BacklogObjects *int64 `json:"backlog_objects"`
 }
@@ -96,8 +98,8 @@ func buildHistory(current *deployment, samples map[topology.NodeID][]historySamp
 			}
 		}
 		for index := range totals {
-			if total := &totals[index]; 2*total.nodeCount > nodeCount {
-				points[index].Clusters[site] = total.describeCluster(current.ShardCount)
+			if total := &totals[index]; total.nodeCount > 0 {
+				points[index].Clusters[site] = total.describeCluster(nodeCount, current.ShardCount)
 			}
 		}
 	}
@@ -121,8 +123,8 @@ func (t *historyTotal) addSample(sample *historySample) {
 	}
 }
 
-func (t *historyTotal) describeCluster(shardCount int) *ClusterHistory {
-	history := &ClusterHistory{Traffic: t.traffic.describeRates(HistoryInterval.Seconds())}
+func (t *historyTotal) describeCluster(nodeCount, shardCount int) *ClusterHistory {
+	history := &ClusterHistory{Traffic: t.traffic.describeRates(HistoryInterval.Seconds()), MissingNodeCount: nodeCount - t.nodeCount}
 	if len(t.backlogs) == shardCount {
 		history.BacklogObjects = new(int64)
 		for _, count := range t.backlogs {

@@ -28,9 +28,11 @@ func TestHistoryCountsEachSampleOnceAndLeavesGapsEmpty(t *testing.T) {
 	}
 	var failureRates []float64
 	var backlogs []int64
+	var missingCounts []int
 	for _, point := range buildHistory(newHealthyReportSet().deployment, samples, time.Unix(1000, 0), 6*HistoryInterval) {
 		rate, backlog := -1.0, int64(-1)
 		if cluster := point.Clusters[topology.ClusterA]; cluster != nil {
+			missingCounts = append(missingCounts, cluster.MissingNodeCount)
 			if rate = cluster.Traffic.FailuresPerSecond; cluster.BacklogObjects != nil {
 				backlog = *cluster.BacklogObjects
 			}
@@ -40,10 +42,13 @@ func TestHistoryCountsEachSampleOnceAndLeavesGapsEmpty(t *testing.T) {
 			t.Errorf("cluster b has a point at %v, but no sample", point.Time)
 		}
 	}
-	if expected := []float64{3, -1, 3, 3, 3, 3}; !slices.Equal(failureRates, expected) {
+	if expected := []float64{3, 1, 3, 3, 3, 3}; !slices.Equal(failureRates, expected) {
 		t.Errorf("the failure rates are %v, expected %v", failureRates, expected)
 	}
-	if expected := []int64{6, -1, 4, -1, 2, 1}; !slices.Equal(backlogs, expected) {
+	if expected := []int{0, 2, 0, 0, 0, 0}; !slices.Equal(missingCounts, expected) {
+		t.Errorf("the numbers of nodes without a sample are %v, expected %v", missingCounts, expected)
+	}
+	if expected := []int64{6, 5, 4, -1, 2, 1}; !slices.Equal(backlogs, expected) {
 		t.Errorf("the backlogs are %v, expected %v", backlogs, expected)
 	}
 }

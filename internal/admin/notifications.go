@@ -37,15 +37,15 @@ func (s *Status) addNotifications(taken *snapshot) {
 	for _, state := range taken.shards[s.Primary] {
 		reports = append(reports, state.ShardReport)
 	}
-	s.Notifications = SumNotifications(reports)
+	s.Notifications, s.IsNotificationLagPartial = SumNotifications(reports), len(reports) < s.ShardCount || len(s.UndrainedEpochs) > 0
 }
 
 func (d *diagnoser) checkNotifications() {
 	var sentences []string
 	for _, status := range d.status.Notifications {
 		if status.FailureCount > 0 || status.LagSeconds > maxNotificationLagSeconds {
-			sentences = append(sentences, fmt.Sprintf("Target %s is %d events and %s behind bucket %s%s.",
-				status.Target, status.LagEvents, FormatSeconds(status.LagSeconds), status.Bucket, formatIf(status.LastError != "", ": %s", status.LastError)))
+			sentences = append(sentences, fmt.Sprintf("Target %s is %s%d events and %s behind bucket %s%s.",
+				status.Target, formatIf(d.status.IsNotificationLagPartial, "at least "), status.LagEvents, FormatSeconds(status.LagSeconds), status.Bucket, formatIf(status.LastError != "", ": %s", status.LastError)))
 		}
 	}
 	if count := len(sentences); count > 0 {

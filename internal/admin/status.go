@@ -56,8 +56,10 @@ type Status struct {
 	Clusters       map[topology.Site]*ClusterStatus `json:"clusters"`
 	Nodes          []NodeStatus                     `json:"nodes"`
 	// Notifications has an element for each bucket and target, summed over the primary's reachable shards.
-	Notifications []notify.Status   `json:"notifications,omitempty"`
-	Imports       []importer.Status `json:"imports,omitempty"`
+	Notifications []notify.Status `json:"notifications,omitempty"`
+	// IsNotificationLagPartial says that Notifications lacks some shards of the primary, or the events of an undrained epoch.
+	IsNotificationLagPartial bool              `json:"is_notification_lag_partial,omitempty"`
+	Imports                  []importer.Status `json:"imports,omitempty"`
 
 	histories []historyGroup
 }

@@ -224,7 +224,7 @@ func TestTabThatIsOpenedAfterADrainShowsItsStaleAnswers(t *testing.T) {
 	f.readObject(clusterB, "absent")
 
 	tab := f.openConsole(witness0)
-	tab.waitForText(fmt.Sprintf("possibly stale %d in all of these, 404 %[1]d in all", missCount), "epoch 2", "1 drained", "1 ms 10 ms 100 ms")
+	tab.waitForText(fmt.Sprintf("possibly stale at least %d in all of these, 404 at least %[1]d in all", missCount), "epoch 2", "1 drained", "1 ms 10 ms 100 ms")
 	tab.checkLayout("history")
 }
 

@@ -40,7 +40,7 @@ function buildPath(points, getValue, getX, getY) {
 }
 
 // chart is { series: [{ label, className, getValue(clusters) }], format(value), createScale(highest), showsTotals }.
-export function renderChart(container, { startTime, endTime, points, markers }, chart) {
+export function renderChart(container, { startTime, endTime, points, markers, isComplete }, chart) {
   const right = container.clientWidth - MARGIN.right;
   const bottom = HEIGHT - MARGIN.bottom;
   const listValues = (getValue) => points.map(({ clusters }) => getValue(clusters) ?? 0);
@@ -72,7 +72,7 @@ export function renderChart(container, { startTime, endTime, points, markers }, 
   for (const { label, className, getValue } of chart.series) {
     svg.append(createSVGElement("path", { class: className, d: buildPath(points, getValue, getX, getY) }));
     const figure = chart.showsTotals
-      ? `${formatCount(POINT_SECONDS * listValues(getValue).reduce((sum, rate) => sum + rate, 0))} in all`
+      ? `${isComplete ? "" : "at least "}${formatCount(POINT_SECONDS * listValues(getValue).reduce((sum, rate) => sum + rate, 0))} in all`
       : chart.format(getValue(points.at(-1)?.clusters ?? {}));
     legend.append(createElement("span", { class: className }, `${label} `, createElement("strong", {}, figure)));
   }

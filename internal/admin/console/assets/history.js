@@ -15,7 +15,10 @@ const OVERLAP_SECONDS = 10;
 let points = [];
 
 const listTraffic = (clusters) => Object.values(clusters).map(({ traffic }) => traffic);
-const sumTraffic = (getRate) => (clusters) => listTraffic(clusters).reduce((sum, traffic) => sum + getRate(traffic), null);
+const isComplete = (clusters) => CLUSTERS.every((site) => clusters[site]?.missing_nodes === 0);
+// A sum that lacks some nodes is a lower bound, so zero stands for an unknown rate.
+const sumTraffic = (getRate) => (clusters) => listTraffic(clusters).reduce((sum, traffic) => sum + getRate(traffic), 0) || (isComplete(clusters) ? 0 : null);
+const hasMoreSamples = (clusters, other, site) => (clusters[site]?.missing_nodes ?? Infinity) < (other[site]?.missing_nodes ?? Infinity);
 const findHighest = (getLatency) => (clusters) => listTraffic(clusters).map(getLatency).reduce((highest, latency) => (latency > highest ? latency : highest), null);
 
 const CHARTS = {
@@ -60,10 +63,19 @@ export function renderCharts({ epochs, taken_at: takenAt }) {
     [{ time: Date.parse(activatedAt), label: `epoch ${epoch}` }, { time: Date.parse(drainedAt), label: `${epoch} drained` }]);
   const isShown = ({ time }) => startTime <= time && time <= endTime;
   const view = { startTime, endTime, points: points.filter(isShown), markers: markers.filter(isShown) };
+  view.isComplete = view.points.every(({ clusters }) => isComplete(clusters));
   for (const [id, chart] of Object.entries(CHARTS)) renderChart(document.getElementById(id), view, chart);
 }
 
 let fetchedAt = -Infinity;
+
+// A node that answers again may have the samples of its absence. The result is the duration of that absence, or zero.
+function measureEndedGap(previousLatest) {
+  const latest = points.at(-1);
+  const hasFewerSamples = ({ clusters }) => CLUSTERS.some((site) => hasMoreSamples(latest.clusters, clusters, site));
+  if (!previousLatest || !hasFewerSamples(previousLatest)) return 0;
+  return latest.time - (points.findLast((point) => point.time < previousLatest.time && !hasFewerSamples(point)) ?? points[0]).time;
+}
 
 export async function pollHistory() {
   const startedAt = Date.now();
@@ -72,10 +84,15 @@ export async function pollHistory() {
   const received = await fetchJSON(`history?seconds=${seconds}`, REQUEST_TIMEOUT_MILLISECONDS).catch(() => null);
   if (received) {
     const known = new Map(points.map(({ time, clusters }) => [time, clusters]));
-    for (const { time, clusters } of received) known.set(Date.parse(time), { ...clusters, ...known.get(Date.parse(time)) });
+    for (const { time, clusters } of received) {
+      const merged = { ...known.get(Date.parse(time)) };
+      for (const site of CLUSTERS.filter((candidate) => hasMoreSamples(clusters, merged, candidate))) merged[site] = clusters[site];
+      known.set(Date.parse(time), merged);
+    }
+    const previousLatest = points.at(-1);
     const oldestTime = Date.parse(received.at(-1).time) - 1000 * HISTORY_SECONDS;
     points = [...known].map(([time, clusters]) => ({ time, clusters })).filter(({ time }) => time > oldestTime).sort((x, y) => x.time - y.time);
-    fetchedAt = startedAt;
+    fetchedAt = startedAt - measureEndedGap(previousLatest);
   }
   setTimeout(pollHistory, POLL_INTERVAL_MILLISECONDS);
 }

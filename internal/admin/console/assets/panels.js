@@ -71,7 +71,7 @@ function getBacklogFigures(cluster) {
 }
 
 function describeBacklogSource({ last_reported_backlog: reported, backlog_by_epoch: entries }) {
-  if (reported) return `as last reported${reported.reported_at ? ` at ${formatDateTime(reported.reported_at)}` : ""}`;
+  if (reported) return `as last reported${reported.reported_at ? ` at ${formatDateTime(reported.reported_at)}` : ""}${reported.may_lack_writes ? "; later writes are unknown" : ""}`;
   return entries.map(({ epoch }) => (epoch === 0 ? "full copy" : `epoch ${epoch}`)).join(", ");
 }
 

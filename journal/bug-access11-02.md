@@ -13,6 +13,9 @@ Under cluster version 4 the surviving cluster kept them, and with the fix of K-1
 
 **Fix.** Both add an entry if the key has a written-off ceiling. The case passes on separate processes.
 
-**Limit.** A write-off under cluster version 4 stored no such row, so a purge or an overwrite can still leave its ceiling on the surviving cluster.
+A write-off under cluster version 4 stored no such row, and kept the ordinary one. Once the shard has its lifetime indexes of version 5, a purge or an overwrite queues that row too.
+This costs a lookup only while the shard has a ceiling and its peer has been rebuilt or restored.
+
+**Limit.** A purge or an overwrite that preceded the upgrade has left its row. An upload and a delete of the key remove it.
 
 **Independent test.** Overwrites, delete markers and their removal in a suspended bucket ended no ceiling that still applied, on the surviving or the rebuilt cluster.

@@ -110,13 +110,27 @@ func (tx *transaction) extendWrittenOffCeiling(key object.Key, added *accessCeil
 // scheduleCeilingCollection queues the object of key at version, if it has a written-off ceiling.
 // It follows a change that can end that ceiling and leaves no tombstone to collect.
 func (tx *transaction) scheduleCeilingCollection(key object.Key, version object.Version) error {
-	if tx.state.KnownChanges.WrittenOffCeilings == 0 || !key.IsObjectOrVersion() {
+	if !key.IsObjectOrVersion() {
 		return nil
 	}
-	if _, isStored, err := tx.batch.Get(kindWrittenOffCeiling.makeRowKey(key.GetObjectKey())); !isStored || err != nil {
+	if isStored, err := tx.hasWrittenOffCeiling(key); !isStored || err != nil {
 		return err
 	}
 	return tx.scheduleCollection(key.GetObjectKey(), version)
+}
+
+// hasWrittenOffCeiling also finds the ceiling that a write-off before release.VersionRecoveryRules has left in its ordinary row.
+// The lifetime indexes show that the shard has reached that version.
+func (tx *transaction) hasWrittenOffCeiling(key object.Key) (isStored bool, err error) {
+	if tx.state.KnownChanges.WrittenOffCeilings > 0 {
+		_, isStored, err = tx.batch.Get(kindWrittenOffCeiling.makeRowKey(key.GetObjectKey()))
+	}
+	if isStored || err != nil || tx.state.CeilingCount == 0 || tx.state.Copy.PeerIncarnation == 0 || !tx.state.hasLifetimeIndexes() {
+		return isStored, err
+	}
+	var ceiling accessCeiling
+	isStored, err = getValue(tx.batch, makeCeilingKey(key), &ceiling)
+	return isStored && ceiling.isWrittenOff(&tx.state), err
 }
 
 // collectWrittenOffCeiling precedes the collection of a tombstone of the object key, which may be the only evidence that a change has merged.

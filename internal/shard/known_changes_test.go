@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/object"
@@ -20,21 +21,23 @@ func TestWrittenOffCeilingIsErasedWithItsContent(t *testing.T) {
 			e.run(&SweepPrefixes{Stable: stable, Steps: require.Value(e.PlanSweep(object.Key{}))})
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			link := startCeilingTest(t)
-			link.b.run(link.a.overwriteObject(new(object.Record)))
-			link.b.run(&MarkForCopy{PeerIncarnation: 1, Entries: []DirtyEntry{{Key: testKey}}, IsLast: true, WritesOffCeilings: true})
-			requireRowCounts := func(epoch object.Epoch, expected int64) {
-				t.Helper()
-				link.b.run(&CollectTombstones{Stable: epoch.GetEndVersion()})
-				if current := link.b.published.Load(); current.CeilingCount != expected || current.KnownChanges.WrittenOffCeilings != expected {
-					t.Fatalf("after epoch %d: CeilingCount is %d and KnownChanges is %+v, expected %d of each ceiling", epoch, current.CeilingCount, current.KnownChanges, expected)
+		for writtenOffCount := range int64(2) { // A write-off under cluster version 4 stores no row of its own.
+			t.Run(fmt.Sprintf("%s/writtenOffCount=%d", name, writtenOffCount), func(t *testing.T) {
+				link := startCeilingTest(t)
+				link.b.run(link.a.overwriteObject(new(object.Record)))
+				link.b.run(&MarkForCopy{PeerIncarnation: 1, Entries: []DirtyEntry{{Key: testKey}}, IsLast: true, WritesOffCeilings: writtenOffCount > 0})
+				requireRowCounts := func(epoch object.Epoch, expected int64) {
+					t.Helper()
+					link.b.run(&CollectTombstones{Stable: epoch.GetEndVersion()})
+					if current := link.b.published.Load(); current.CeilingCount != expected || current.KnownChanges.WrittenOffCeilings != expected*writtenOffCount {
+						t.Fatalf("after epoch %d: CeilingCount is %d and KnownChanges is %+v, expected %d of each ceiling", epoch, current.CeilingCount, current.KnownChanges, expected)
+					}
 				}
-			}
-			requireRowCounts(1, 1)
-			eraseContent(link.b)
-			requireRowCounts(2, 0)
-		})
+				requireRowCounts(1, 1)
+				eraseContent(link.b)
+				requireRowCounts(2, 0)
+			})
+		}
 	}
 }
 

@@ -3,7 +3,7 @@
 - Class: LOSS
 - State: fixed
 - Found by: independent test of the core
-- Test: `TestRestoreWithoutWriteOffKeepsRetainedCopiesOfARewrittenPack` (test/simulation)
+- Test: `TestRestoreWithoutWriteOffKeepsRetainedCopiesOfARewrittenPack`, `TestRestoreWithoutWriteOffKeepsHeldCopiesOfARewrittenPack` (test/simulation)
 - Cost: without `--write-off`, the command reads one byte of each data fragment of the packs with retained copies, and also refuses if those are unreadable because nodes are down
 
 A standby with 10 retained copies was backed up. A purge and `compact` then moved the copies to a new pack. The nodes started on the backups, beside their intact pack disks, and `shard restore` succeeded without `--write-off`.
@@ -14,6 +14,8 @@ The alert that follows is [promises-01](bug-promises-01.md).
 
 **Fix.** From cluster version 5, the seed's node checks the packs of its retained copies, and only the readable ones count against the number that the control group has recorded.
 
-**Limit.** Held copies are still compared by their position alone. The restore fetches the unreadable ones from the other cluster, and releases those that it lacks.
+Held copies had the same gap, because only their position was compared. A seed with an unreadable one now counts as having none, so the command needs `--write-off`, after which `drain undo` says that objects may be missing.
+Their packs are read with `--write-off` too. The command does not ask whether the other cluster has those bodies, so it can refuse where the restore would fetch them all. The old primary of a single failover stays exempt.
+A first form also counted packs whose nodes are down, which the restore keeps, and failed `TestRestoreKeepsHeldCopyWhosePackIsUnreachable`.
 
 **Independent test.** The original case is now refused without `--write-off`, and all 6 readable retained copies survived the restore of a whole deployment.

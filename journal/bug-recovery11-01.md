@@ -25,7 +25,9 @@ and by a repeated command only where damage is known. A bare flag that is spent 
 The reproducer's second command is now refused in both variants, and every object is intact.
 
 **Limits.**
-- The restore of both clusters has no source for its first command. So `shard restore --write-off` still discards replicas, unread, if the source's shard has no reachable quorum and no known damage. It no longer writes off bodies then.
+- The restore of both clusters has no source for its first command. So `shard restore --write-off` proceeds unread if the source's shard has no reachable quorum and no known damage, and writes off no body.
+  At first that also discarded a stopped replica with the only intact bodies. Now every replica's node must answer or have been removed, so that the seed is the most complete one. Otherwise both kinds must be named.
+  `TestWriteOffOfAnEpochCoversNoBodyOfAnUnreachableSource` asserted that the command succeeds beside such a replica. It now asserts the refusal, wipes that node, and continues unchanged.
 - A bare flag is not tied to an earlier refusal. If the one kind that applies changes between two commands, or a repeated command finds new damage, it covers that.
 - Within `replicas`, the refusal gives the first instance, and says that the write-off covers the others.
 

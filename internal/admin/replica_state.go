@@ -22,6 +22,15 @@ func (s *Server) readReplica(_ context.Context, _ topology.NodeID, id topology.S
 	return state, err
 }
 
+// countUnreadableHeld serves operator.MethodCountUnreadableHeld.
+func (s *Server) countUnreadableHeld(ctx context.Context, _ topology.NodeID, id topology.ShardID) (int64, error) {
+	group := s.options.Host.GetGroup(multiraft.GroupID(id))
+	if group == nil || group.GetID().IsControl() {
+		return 0, nil
+	}
+	return s.options.Fragments.CountUnreadableHeld(ctx, group.GetStateMachine().(*shard.Shard))
+}
+
 // countUnreadableCopies serves operator.MethodCountUnreadableCopies.
 func (s *Server) countUnreadableCopies(ctx context.Context, _ topology.NodeID, id topology.ShardID) (int64, error) {
 	group := s.options.Host.GetGroup(multiraft.GroupID(id))

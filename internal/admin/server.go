@@ -95,6 +95,7 @@ func NewServer(options ServerOptions) *Server {
 	s.handleDrainList()
 	transport.HandleJSON(options.Transport, operator.MethodReadReplica, transport.AccessOperator, s.readReplica)
 	transport.HandleJSON(options.Transport, operator.MethodCountUnreadableCopies, transport.AccessOperator, s.countUnreadableCopies)
+	transport.HandleJSON(options.Transport, operator.MethodCountUnreadableHeld, transport.AccessOperator, s.countUnreadableHeld)
 	transport.HandleAction(options.Transport, methodRestoreObject, restoreAction, s.restoreObject)
 	transport.HandleJSON(options.Transport, methodCheckRestoration, transport.AccessOperator, s.checkRestoration)
 	handleShard(s, methodDigestRange, func(ctx context.Context, led ledShard, keys keyRange) (*rangeDigest, error) {

@@ -96,7 +96,7 @@ func (o *Operator) startRestores(ctx context.Context, cluster topology.Site, can
 	if source, err = o.inspectSource(ctx, cluster, lost, source); err != nil {
 		return lost, err
 	}
-	covered, err := o.checkRestoreLosses(ctx, command, writeOff, source)
+	covered, err := o.checkRestoreLosses(ctx, command, writeOff, source, inventory)
 	if err != nil {
 		return lost, err
 	}
@@ -114,8 +114,13 @@ func (o *Operator) startRestores(ctx context.Context, cluster topology.Site, can
 }
 
 // checkRestoreLosses refuses command, which has no write-off, unless writeOff covers its losses. It returns the part of source whose bodies are written off.
-func (o *Operator) checkRestoreLosses(ctx context.Context, command control.RestoreShards, writeOff writeOffScope, source *sourceState) (*sourceState, error) {
+func (o *Operator) checkRestoreLosses(ctx context.Context, command control.RestoreShards, writeOff writeOffScope, source *sourceState, inventory clusterInventory) (*sourceState, error) {
 	configuration, bodyLoss := o.GetConfiguration(), source.getBodyLoss(command.Cluster)
+	for _, plan := range command.Plans { // With a write-off too, so that an undo says that objects may be missing.
+		if err := o.clearUnreadableHolds(ctx, plan); err != nil {
+			return nil, fmt.Errorf("%w; nothing was changed", err)
+		}
+	}
 	if bodyLoss == nil && writeOff.permitsKind(LossOfReplicas) {
 		return source, nil
 	}
@@ -136,7 +141,9 @@ func (o *Operator) checkRestoreLosses(ctx context.Context, command control.Resto
 	}
 	replicaLoss = cmp.Or(replicaLoss, findReplicaLoss(configuration, command, command.Cluster, bodyLoss)) // The seeds may have fewer copies now.
 	// If both clusters need a restore, the first has no source to read. It writes off no body, so its copy waits for each.
-	if replicaLoss != nil && len(source.damaged) == 0 && writeOff.permitsKind(LossOfReplicas) && !slices.Contains(writeOff.kinds, LossOfBodies) {
+	// A replica that does not answer may have the last copy of a body, so only a write-off of bodies discards that unread.
+	isSeedComplete := !slices.ContainsFunc(source.unavailable, func(shard topology.ShardID) bool { return inventory.lacksReplica(configuration, command.Cluster, shard) })
+	if replicaLoss != nil && len(source.damaged) == 0 && isSeedComplete && writeOff.permitsKind(LossOfReplicas) && !slices.Contains(writeOff.kinds, LossOfBodies) {
 		return &sourceState{}, nil
 	}
 	return source, writeOff.checkLosses(replicaLoss, bodyLoss)
@@ -199,6 +206,13 @@ func (s clusterInventory) hasLeader(cluster *control.Cluster, shard topology.Sha
 		}
 	}
 	return false
+}
+
+// lacksReplica reports whether a node with a replica of shard has not answered, unless the operator has removed that node.
+func (s clusterInventory) lacksReplica(c *control.Configuration, site topology.Site, shard topology.ShardID) bool {
+	return slices.ContainsFunc(c.Clusters[site].Placement[shard], func(node topology.NodeID) bool {
+		return s[node].Statuses == nil && !slices.Contains(c.Leaving, node)
+	})
 }
 
 // planRestore chooses the reachable replica with the latest entry as the seed, and replaces

@@ -15,6 +15,9 @@ const MethodReadReplica transport.Method = 540
 // MethodCountUnreadableCopies takes a shard ID and returns the number of retained copies of the node's replica whose packs are unreadable.
 const MethodCountUnreadableCopies transport.Method = 990
 
+// MethodCountUnreadableHeld is MethodCountUnreadableCopies for held copies.
+const MethodCountUnreadableHeld transport.Method = 1030
+
 func (o *Operator) fetchSeedState(ctx context.Context, plan control.RestorePlan) (*control.ReplicaState, error) {
 	ctx, cancel := context.WithTimeout(ctx, bootTimeout)
 	defer cancel()
@@ -43,5 +46,21 @@ func (o *Operator) subtractUnreadableCopies(ctx context.Context, c *control.Conf
 		return fmt.Errorf("read the retained copies of shard %d on node %s: %w", plan.Shard, seed, err)
 	}
 	plan.SeedState.CopyCount = max(0, plan.SeedState.CopyCount-copyCount)
+	return nil
+}
+
+// clearUnreadableHolds makes the SeedState of plan count as having no held copies if the pack of any is unreadable.
+// The restore deletes such a copy unless the other cluster has its body.
+func (o *Operator) clearUnreadableHolds(ctx context.Context, plan control.RestorePlan) error {
+	if plan.SeedState == nil || plan.SeedState.HoldPosition == (control.HoldPosition{}) {
+		return nil
+	}
+	copyCount, err := transport.CallJSON[int64](ctx, o.transport, plan.Seed.Node, transport.LaneControl, MethodCountUnreadableHeld, plan.Shard)
+	if err != nil {
+		return fmt.Errorf("read the held copies of shard %d on node %s: %w", plan.Shard, plan.Seed.Node, err)
+	}
+	if copyCount > 0 {
+		plan.SeedState.HoldPosition = control.HoldPosition{}
+	}
 	return nil
 }

@@ -71,3 +71,31 @@ func TestRestoreWithoutWriteOffKeepsRetainedCopiesOfARewrittenPack(t *testing.T)
 		require.NoError(f.t, violation)
 	})
 }
+
+// Cluster a made the delete before the failover, so only cluster b has the body of the held copy.
+func TestRestoreWithoutWriteOffKeepsHeldCopiesOfARewrittenPack(t *testing.T) {
+	runLastCopyTest(t, func(f versionFixture) {
+		const a, b = topology.ClusterA, topology.ClusterB
+		f.putResource("held", "", strings.Repeat("h", 8<<10))
+		f.putResource("other", "", strings.Repeat("o", 8<<10))
+		f.runFailback(func(site topology.Site) { f.deleteVersion(site, "held", "") }, func(topology.Site) {})
+		require.Value(f.operator.Switchover(newRecoveryContext(f.t), a))
+		f.compactAfterReplication()
+		revertDisks := f.backUpDisks(b)
+		f.requireStatus(a, s3client.Request{Method: http.MethodDelete, Key: "other", Query: "purge="}, http.StatusOK, "a purge")
+		f.compactAfterReplication()
+		f.revertDataDirectories(b, revertDisks)
+		for _, m := range f.listMachines(b) {
+			m.start()
+		}
+		time.Sleep(pastLease)
+
+		if _, err := f.operator.RestoreShards(newRecoveryContext(f.t), b, nil, false); !errors.Is(err, control.ErrRetainedCopies) {
+			f.t.Fatalf("the restore returned %v without a write-off, expected ErrRetainedCopies", err)
+		}
+		require.Value(f.operator.RestoreShards(newRecoveryContext(f.t), b, nil, true))
+		if restored := require.Value(f.operator.WaitUntilRestored(newRecoveryContext(f.t), b)); restored.Clusters[b].LostHoldEpoch != 1 {
+			f.t.Errorf("LostHoldEpoch is %d after the write-off, expected 1", restored.Clusters[b].LostHoldEpoch)
+		}
+	})
+}

@@ -70,6 +70,7 @@ func TestRefusalForAnUndrainedEpochNamesUnreadableBodies(t *testing.T) {
 }
 
 // The source is stopped during the restore and its repetition, and returns with damaged fragments.
+// The restore is refused as long as a stopped replica has the only intact body.
 func TestWriteOffOfAnEpochCoversNoBodyOfAnUnreachableSource(t *testing.T) {
 	runLastCopyTest(t, func(f versionFixture) {
 		restore := f.prepareWithUndrainedEpoch(prepareShardRestore)
@@ -78,6 +79,14 @@ func TestWriteOffOfAnEpochCoversNoBodyOfAnUnreachableSource(t *testing.T) {
 		for _, m := range sources {
 			m.stop(0)
 		}
+		for _, refusal := range []error{restore(true), restore(true, operator.LossOfReplicas)} {
+			if !errors.Is(refusal, operator.ErrIncompleteSource) {
+				f.t.Fatalf("the command returned %v beside a stopped replica, expected %q", refusal, operator.ErrIncompleteSource)
+			}
+		}
+		intact := f.listMachines(topology.ClusterB)[:1]
+		wipeMachines(intact)
+		intact[0].start()
 		require.NoError(f.t, restore(true))
 		require.NoError(f.t, restore(true))
 		f.corruptPrimaryFragments()

@@ -8,6 +8,27 @@ import (
 
 // CountUnreadableRetained returns the number of retained copies of replica whose bodies the disks of the cluster cannot supply. It needs no leader.
 func (s *Service) CountUnreadableRetained(ctx context.Context, replica *shard.Shard) (int64, error) {
+	return s.countUnreadable(ctx, replica, replica.CountUnreadableRetained)
+}
+
+// CountUnreadableHeld is CountUnreadableRetained for held copies. It omits a pack with a fragment on a node that is down, because a restore keeps those copies.
+func (s *Service) CountUnreadableHeld(ctx context.Context, replica *shard.Shard) (int64, error) {
+	return s.countUnreadable(ctx, replica, func(from []byte, isPackReadable func(uint64) bool) (int64, []byte, error) {
+		copies, next, err := replica.FindUnreadableHeld(from, func(number uint64) bool {
+			if isPackReadable(number) {
+				return true
+			}
+			layout, err := replica.GetPackLayout(number)
+			return err == nil && layout != nil && s.options.Packs.GetView().HasUnreachableFragment(layout)
+		})
+		return int64(len(copies)), next, err
+	})
+}
+
+// copyCounter has the signature of shard.Shard.CountUnreadableRetained.
+type copyCounter func(from []byte, isPackReadable func(number uint64) bool) (copyCount int64, next []byte, err error)
+
+func (s *Service) countUnreadable(ctx context.Context, replica *shard.Shard, countCopies copyCounter) (int64, error) {
 	readablePacks := map[uint64]bool{}
 	isPackReadable := func(number uint64) bool {
 		if _, isKnown := readablePacks[number]; !isKnown {
@@ -18,7 +39,7 @@ func (s *Service) CountUnreadableRetained(ctx context.Context, replica *shard.Sh
 	}
 	var totalCount int64
 	for from := []byte(nil); ; {
-		copyCount, next, err := replica.CountUnreadableRetained(from, isPackReadable)
+		copyCount, next, err := countCopies(from, isPackReadable)
 		if err != nil {
 			return 0, err
 		}

@@ -10,3 +10,6 @@ The old nodes still have it on their disks, but exit as retired. A shard restore
 
 **What a fix needs.** The control group has one set of nodes and one incarnation per cluster, and a shard has one peer. The old nodes would have to stay a read-only source beside the new ones until the copy ends,
 or the rebuild would have to be reversible, with a complete reconciliation because the primary has collected tombstones meanwhile. Neither has been built.
+
+A second look at the first option ended before any code. Healing asks the peer shard's leader for a body by its row key, so an old node would need its replica's index and the fragments of the other old nodes, all without a control group.
+The configuration keeps only the IDs of retired nodes, and the transport lets them do no more than exchange it. Both are guards against old disks. A separate read-only mode of the node would leave them intact, and is a new feature.

@@ -37,6 +37,8 @@ type mockSource struct {
 	isUnlisted       func(entry mockEntry) bool // ListObjectVersions omits the entry.
 	headers          map[string]string          // Of every response.
 	statuses         map[string]int             // Of the requests with a query parameter.
+
+	omitsUnlistedObjects bool // ListObjectsV2 applies isUnlisted too.
 }
 
 func (m *mockSource) startSource(t *testing.T) *source {
@@ -147,7 +149,7 @@ func (m *mockSource) listObjects(writer http.ResponseWriter, query url.Values) {
 	after, keyCount := cmp.Or(query.Get("continuation-token"), query.Get("start-after")), 0
 	fmt.Fprint(writer, "<ListBucketResult><EncodingType>url</EncodingType>")
 	for index, entry := range m.entries {
-		if entry.key <= after || entry.isMarker || !m.isCurrent(index) {
+		if entry.key <= after || entry.isMarker || !m.isCurrent(index) || (m.omitsUnlistedObjects && m.isUnlisted(entry)) {
 			continue
 		}
 		fmt.Fprintf(writer, "<Contents><Key>%s</Key></Contents>", url.QueryEscape(entry.key))

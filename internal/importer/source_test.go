@@ -11,6 +11,7 @@ import (
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 )
 
@@ -207,4 +208,16 @@ func TestUploadersGrantIsKeptOrReported(t *testing.T) {
 			t.Errorf("the upload of %q has grants %v and error %v, expected %v, and an error only if unmapped", uploader, grants, err, expected)
 		}
 	}
+}
+
+// As in MinIO, neither listing has the key beneath another object.
+func TestComparisonFindsAKeyThatNoListingHas(t *testing.T) {
+	mock := &mockSource{entries: []mockEntry{{"cat", nullVersionID, 1, false}, {"cat/small", nullVersionID, 2, false}}, omitsUnlistedObjects: true}
+	mock.isUnlisted = func(entry mockEntry) bool { return entry.key == "cat/small" }
+	s := mock.startSource(t)
+	var violation error
+	if entries, err := readEntries(t, s, s.openCheckedListing("")); err == nil && !slices.Equal(entries, mock.entries) {
+		violation = fmt.Errorf("the comparison has %d entries and no error, expected %d", len(entries), len(mock.entries))
+	}
+	knownbug.ExpectFailure(t, "outside-06-unlisted", violation)
 }

@@ -142,3 +142,27 @@ func TestIdleNodeReleasesSegmentsOfAbsentFollower(t *testing.T) {
 		}
 	})
 }
+
+// The follower lags by more than retainedCheckpoints, so only the entries that the leader keeps for it hold the segments, and not the saved replay start.
+func TestIdleNodeReleasesSegmentsOfLaggingFollower(t *testing.T) {
+	runCluster(t, 0, threeNodes, func(c *testCluster) {
+		c.verify(threeNodes...)
+		host := c.getHost(node0)
+		c.SetDelay(node0, node2, lagDelay)
+		time.Sleep(2 * lagDelay)
+		c.writeCheckpoints(2)
+		for range retainedCheckpoints + 2 {
+			host.RequestCheckpoint()
+			time.Sleep(tickInterval)
+		}
+		active := host.options.Log.GetActiveSegment()
+		if floor := host.options.Store.GetRetentionFloor(); floor == active {
+			t.Fatalf("the retention floor is the active segment %d, expected earlier segments for the follower", active)
+		}
+		c.SetDelay(node0, node2, 0)
+		time.Sleep(2*lagDelay + time.Duration(3*checkpointTicks)*tickInterval)
+		if floor := host.options.Store.GetRetentionFloor(); floor < active {
+			t.Errorf("the retention floor is segment %d, expected the active segment %d", floor, active)
+		}
+	})
+}

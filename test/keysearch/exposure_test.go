@@ -1,6 +1,7 @@
 package keysearch
 
 import (
+	"errors"
 	"net/http"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/release"
+	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -189,4 +191,27 @@ func TestLateBodyGetsNoAccessThatALaterOfferHasRemoved(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The private upload restricts nothing that cluster B shows when it is offered, so its offer is not stored.
+func TestLateBodyGetsNoAccessThatALaterUploadHasRemoved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e := startUndrainedHistory(t, "put-private | put-deferred-public to-standby@1 put-chunked-private", 0)
+		late := e.link.listMessages(topology.ClusterA)
+		if len(late) != 1 || len(late[0].records) < deferredBodySize {
+			t.Fatalf("%d messages are in flight, expected one with a body", len(late))
+		}
+		e.sendOffers(roundTime)
+		for _, offer := range e.link.listMessages(topology.ClusterA) {
+			if offer != late[0] {
+				e.deliverMessage(offer)
+			}
+		}
+		var violation error
+		if e.deliverMessage(late[0]); e.getAnonymousStatus() == http.StatusOK {
+			violation = errors.New("cluster B serves the public upload after the offer of a later private one")
+		}
+		e.finishReplication()
+		knownbug.ExpectFailure(t, "K-11-in-flight", violation)
+	})
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/minio/minio-go/v7"
 
 	"github.com/epochstore/epochstore/internal/importer"
+	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 )
 
@@ -139,4 +140,20 @@ func TestUndoRestoresNoKeyThatWasDeletedBeforeItsImport(t *testing.T) {
 	if state := require.Value(f.readObject(f.clients[clusterB], "photo", "")); state != (objectState{}) {
 		t.Errorf("the undo has restored %v, which was deleted before the import", state)
 	}
+}
+
+func TestUploadBeforeTheImportOfItsKeyKeepsTheVersionsOfTheSource(t *testing.T) {
+	t.Parallel()
+	f := startVersionedFixture(t, "photo", "source")
+	f.isListingBlocked.Store(true)
+	f.RequireNoError(f.startImport())
+	f.RequireNoError(f.putObject(f.clients[clusterA], "photo", "upload", minio.PutObjectOptions{}))
+	f.isListingBlocked.Store(false)
+	f.RunCommand("import", "status", f.bucket, "--wait")
+
+	var violation error
+	if history := f.listHistories(f.clients[clusterA])["photo"]; len(history) != 2 {
+		violation = fmt.Errorf("the key has the versions %v, expected the upload and that of the source", history)
+	}
+	knownbug.ExpectFailure(t, "K-8", violation)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/feed"
 	"github.com/epochstore/epochstore/internal/operator"
+	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/tools/s3client"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -147,5 +148,29 @@ func TestClusterForcedOnBackupsFromBeforeARecoveryKeepsItsNewKeys(t *testing.T) 
 		f.restoreStaleShards(topology.ClusterB)
 		require.NoError(f.t, f.waitUntilReplicated())
 		require.NoError(f.t, f.checkStatusAfterDrain("forced", http.StatusOK))
+	})
+}
+
+// One forced failover on restored disks would use as many generations as this one.
+func TestClusterForcedOnBackupsFromBeforeManyGenerationsKeepsItsNewKeys(t *testing.T) {
+	runBucketTest(t, func(f bucketFixture) {
+		f.forceStandbyOnBackups(func() {
+			f.stopRunningMachines()
+			f.restartAlone(topology.ClusterA)
+			options := operator.ForkOptions{Unused: f.listSpareIDs(), AfterGeneration: control.RestoredGenerationGap + 2}
+			require.NoError(f.t, runAcceptingState(options, func(options operator.ForkOptions) error {
+				_, err := f.newOperator(f.config.GetNodes()).ForceFailover(newRecoveryContext(f.t), topology.ClusterA, options)
+				return err
+			}))
+			f.startStoppedMachines()
+			require.NoError(f.t, f.waitUntilDrained())
+			f.requireStatus(topology.ClusterA, makeRequest(http.MethodDelete, "unrelated", "", ""), http.StatusNoContent, "a DELETE")
+		})
+		if err := f.recoverControlGroup(); !errors.Is(err, operator.ErrHasQuorum) {
+			require.NoError(f.t, err)
+		}
+		f.restoreStaleShards(topology.ClusterB)
+		require.NoError(f.t, f.waitUntilReplicated())
+		knownbug.ExpectFailure(f.t, "operator11-04-generations", f.checkStatusAfterDrain("forced", http.StatusOK))
 	})
 }

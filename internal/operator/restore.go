@@ -142,7 +142,9 @@ func (o *Operator) checkRestoreLosses(ctx context.Context, command control.Resto
 	replicaLoss = cmp.Or(replicaLoss, findReplicaLoss(configuration, command, command.Cluster, bodyLoss)) // The seeds may have fewer copies now.
 	// If both clusters need a restore, the first has no source to read. It writes off no body, so its copy waits for each.
 	// A replica that does not answer may have the last copy of a body, so only a write-off of bodies discards that unread.
-	isSeedComplete := !slices.ContainsFunc(source.unavailable, func(shard topology.ShardID) bool { return inventory.lacksReplica(configuration, command.Cluster, shard) })
+	isSeedComplete := !slices.ContainsFunc(source.unavailable, func(shard topology.ShardID) bool {
+		return inventory.lacksReplica(configuration, command.Cluster, shard)
+	})
 	if replicaLoss != nil && len(source.damaged) == 0 && isSeedComplete && writeOff.permitsKind(LossOfReplicas) && !slices.Contains(writeOff.kinds, LossOfBodies) {
 		return &sourceState{}, nil
 	}

@@ -59,7 +59,7 @@ type dirtyLookup struct {
 	entries    []DirtyEntry
 	rows       []readAheadRow
 	start, end uint64
-	nextLength int    // The number of rows that the next lookup selects.
+	nextLength int // The number of rows that the next lookup selects.
 	err        error
 	// groupedCount is the initial length of entries, if groupByObject has reordered them, and otherwise zero.
 	groupedCount int

@@ -83,25 +83,45 @@ func (c *checker) mayRefuseRemoval(w *committedWrite, canPull bool) bool {
 	if !w.hasUndrainedEpoch || (!c.exposures[w.site].hasMessage && !canPull) {
 		return false
 	}
-	var peerWrites []*committedWrite
-	for _, other := range c.writes[c.cuts[0]:] {
-		if other.site != w.site {
-			peerWrites = append(peerWrites, other)
-		}
-	}
-	if len(peerWrites) == 0 {
+	hasPeerWrite := slices.ContainsFunc(c.writes[c.cuts[0]:], func(other *committedWrite) bool { return other.site != w.site })
+	if !hasPeerWrite || !c.uncoversOutdatedVersion(w) {
 		return false
 	}
-	isIncomplete := !slices.EqualFunc(c.shown[w.site], c.computeFinalState(), version.isEqual)
 	if canPull { // A pull brings every change but a chunked body.
+		isIncomplete := !slices.EqualFunc(c.shown[w.site], c.computeFinalState(), version.isEqual)
 		return isIncomplete && slices.ContainsFunc(c.writes, func(other *committedWrite) bool { return other.baseSize == chunkedBodySize })
 	}
 	// The removal of a noncurrent version uncovers nothing. That of a null version may also remove its missing replacement.
-	if index := slices.IndexFunc(c.shown[w.site], func(shown version) bool { return shown.id == w.found.id }); index > 0 && w.found.id != object.NullVersionID {
-		return false
+	return slices.IndexFunc(c.shown[w.site], func(shown version) bool { return shown.id == w.found.id }) <= 0 || w.found.id == object.NullVersionID
+}
+
+// uncoversOutdatedVersion reports whether the current version of w.site after the removal w would differ from the single store's.
+// A cut that the cluster has yet to reach counts too, because the peer may have removed a version that it has offered.
+func (c *checker) uncoversOutdatedVersion(w *committedWrite) bool {
+	getUncovered := func(state versionList) version {
+		return slices.DeleteFunc(slices.Clone(state), func(v version) bool { return v.id == w.namedID }).getVersion(object.CurrentVersionID)
 	}
-	// The peer may have removed a version that it has offered. Units that each omit some versions do not show that all have arrived.
-	return isIncomplete || len(peerWrites) > 1
+	uncovered := getUncovered(c.shown[w.site])
+	return slices.ContainsFunc(append(slices.Clone(c.cuts[c.reachedCuts[observable{w.site, object.CurrentVersionID}]:]), len(c.writes)), func(cut int) bool {
+		return !uncovered.isEqual(getUncovered(c.computeStateAtCut(w.site, cut)))
+	})
+}
+
+func TestCheckerAcceptsRefusalOfARemovalOnlyAboveAnOutdatedVersion(t *testing.T) {
+	for history, expected := range map[string]bool{
+		"enable put-public | put-chunked-private failover put-private to-primary@1":             true,
+		"enable put-public | put-chunked-private failover put-private put-private to-primary@1": false,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			e := startUndrainedHistory(t, history, 0)
+			current := e.shown[topology.ClusterB][0]
+			removal := &committedWrite{site: topology.ClusterB, namedID: current.id, found: current, hasUndrainedEpoch: true}
+			if actual := e.mayRefuseRemoval(removal, false); actual != expected {
+				t.Errorf("after %q, mayRefuseRemoval is %t for the current version, expected %t", history, actual, expected)
+			}
+			e.finishReplication()
+		})
+	}
 }
 
 // requireLastStepRefused runs history, whose last step is a removal that must get 503 until the drain.

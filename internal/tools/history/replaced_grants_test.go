@@ -4,6 +4,9 @@ import (
 	"net/http"
 	"testing"
 	"time"
+
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/topology"
 )
 
 func TestSelfCopyLosesOnlyGrantsThatADrainMayHaveJustReplaced(t *testing.T) {
@@ -80,5 +83,21 @@ func TestOnlyAGrantingEditOfADrainedNullVersionMayBeRefused(t *testing.T) {
 	}
 	if key.MayRefuseEdit(sameEpoch, NullVersionID, share) || key.MayRefuseEdit(laterEpoch, NullVersionID, revocation) || key.MayRefuseEdit(laterEpoch, "", share) {
 		t.Error("a share in the version's own epoch, a revocation or a share without a version ID may be refused")
+	}
+}
+
+func TestOnlyARemovalThatCanUncoverAVersionMayBeRefused(t *testing.T) {
+	var key VersionedKey
+	getReply := func(epoch object.Epoch) *Operation {
+		return &Operation{Outcome: Succeeded, Epoch: epoch, Cluster: topology.GetOwner(epoch)}
+	}
+	key.RecordAddition(getReply(1), ObjectVersion{ID: "shipped", ETag: "1"}, PrivateACL)
+	key.RecordAddition(getReply(1), ObjectVersion{ID: "unshipped", ETag: "2"}, PrivateACL)
+	if key.MayRefuseRemoval(getReply(1), "unshipped") || !key.MayRefuseRemoval(getReply(2), "shipped") {
+		t.Error("a removal may be refused in the epoch of the first write, or may not be in the next one")
+	}
+	key.RecordAddition(getReply(2), ObjectVersion{ID: "current", ETag: "3"}, PrivateACL)
+	if key.MayRefuseRemoval(getReply(2), "shipped") || !key.MayRefuseRemoval(getReply(2), "current") {
+		t.Error("the removal of a noncurrent version may be refused, or that of the current one may not be")
 	}
 }

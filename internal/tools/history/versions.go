@@ -33,6 +33,8 @@ type VersionedKey struct {
 	beneathNullMarkerCount int
 	// nullEpoch is the epoch of the latest acknowledged write that added a null version, or zero.
 	nullEpoch object.Epoch
+	// firstEpoch is the epoch of the first acknowledged addition, or zero.
+	firstEpoch object.Epoch
 }
 
 // ObjectVersion is a version as a client sees it.
@@ -76,6 +78,7 @@ func (k *VersionedKey) RecordAddition(reply *Operation, added ObjectVersion, acl
 	if reply.Outcome != Succeeded {
 		return
 	}
+	k.firstEpoch = cmp.Or(k.firstEpoch, reply.Epoch)
 	if added.ID == "" || added.ID == NullVersionID {
 		k.nullEpoch = reply.Epoch
 	}
@@ -113,6 +116,16 @@ func (k *VersionedKey) RecordRemoval(reply *Operation, id string) {
 			version.removedIn = append(version.removedIn, reply.Cluster)
 		}
 	}
+}
+
+// MayRefuseRemoval reports whether the removal of version id, to which reply answers, may have uncovered a version that an undrained change outdates.
+// That needs a write of an earlier epoch. Unless id is that of the null version, whose replacement may be missing, the cluster must have no version above it.
+func (k *VersionedKey) MayRefuseRemoval(reply *Operation, id string) bool {
+	staysCurrent := func(version *acknowledgedVersion) bool {
+		return !version.isNull() && !k.mayLack(version) && slices.Contains(version.addedIn, reply.Cluster)
+	}
+	hasEarlierWrite := k.hasUnknownAddition || k.firstEpoch < reply.Epoch
+	return hasEarlierWrite && (id == NullVersionID || !slices.ContainsFunc(k.versions[k.findIndex(id)+1:], staysCurrent))
 }
 
 // CheckListing checks a listing of all versions of the key.

@@ -215,7 +215,9 @@ func (c *versionClient) putVersion(key int, acl history.Value, isExpiring bool) 
 
 func (c *versionClient) deleteVersion(key int, id string) *history.Operation {
 	c.beginVersionRequest(http.MethodDelete, key, "", id)
-	reply := c.sendWithClient(c.client, key, func(*history.Operation) bool { return id != "" && isRemovalAboveMissingChanges(&c.response) })
+	reply := c.sendWithClient(c.client, key, func(reply *history.Operation) bool {
+		return id != "" && isRemovalAboveMissingChanges(&c.response) && c.keys[key].MayRefuseRemoval(reply, id)
+	})
 	if id == "" {
 		c.keys[key].RecordAddition(reply, history.ObjectVersion{ID: c.getVersionID()}, history.PrivateACL)
 	} else {

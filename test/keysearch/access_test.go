@@ -15,6 +15,7 @@ import (
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/release"
+	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -217,6 +218,22 @@ func TestCeilingOfAVersionThatArrivesWithATagEditIgnoresADenyStatementThatNoVers
 			e.finishReplication()
 		})
 	}
+}
+
+// Every state of the key is public.
+func TestCeilingOfAVersionThatArrivesWithAnACLEditKeepsTheGrantsOfAllStates(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e := startUndrainedHistory(t, "enable | put-deferred-public send put-public set-public put-chunked-public to-standby@1", 0)
+		if current, _ := e.readAccess(topology.ClusterB); current.body != 2 {
+			t.Fatalf("cluster B shows %v, expected the second upload", current)
+		}
+		var violation error
+		if status := e.getAnonymousStatus(); status != http.StatusOK {
+			violation = fmt.Errorf("an anonymous read has status %d, expected 200", status)
+		}
+		e.finishReplication()
+		knownbug.ExpectFailure(t, "K-25", violation)
+	})
 }
 
 // The second upload has the denied tag while it is current, and loses it afterwards.

@@ -59,6 +59,33 @@ func TestUndoRevivesNoKeyWhoseLastVersionWasRemovedAfterThePeriod(t *testing.T) 
 	})
 }
 
+func TestUndoRevivesNoKeyWithManyHeldVersionsWhoseLastWasRemovedAfterThePeriod(t *testing.T) {
+	const b, offset, heldCount = topology.ClusterB, 2 * control.HoldDuration, 20
+	runVersionTest(t, func(f versionFixture) {
+		f.enableVersioning()
+		var versions []string
+		for range heldCount {
+			versions = append(versions, f.putWithACL(topology.ClusterA, s3client.Request{Key: "contract", Body: []byte("held")}, "private"))
+		}
+		f.runFailback(func(topology.Site) {}, func(topology.Site) {})
+		last := f.putWithACL(b, s3client.Request{Key: "contract", Body: []byte("last")}, "private")
+		for _, version := range versions {
+			f.deleteVersion(b, "contract", version)
+		}
+		require.NoError(f.t, f.waitForStatus(chaos.CheckDrained))
+		runWithClockOffset(f.machines, offset)
+		f.client.ClockOffset = offset
+		f.deleteVersion(b, "contract", last)
+		require.NoError(f.t, f.waitForStatus(chaos.CheckDrained))
+		require.Value(f.admin.UndoRemovals(f.t.Context(), firstEpochUndo, func(key admin.UndoneKey) error { return key.Error }))
+		var violation error
+		if f.sendToFirstNode(b, s3client.Request{Method: http.MethodHead, Bucket: "simulation", Key: "contract"}) == http.StatusOK {
+			violation = errors.New("the undo revived a key that had content until after the hold period")
+		}
+		knownbug.ExpectFailure(f.t, "recovery11-02-many-copies", violation)
+	})
+}
+
 // runUndoAfterShardRestore returns the content of "key" after an undo. The seed of cluster b predates an overwrite that shipped,
 // and the unshipped writes of writeUnshipped and a delete follow that. The undo must restore "control", whose seed is current.
 func runUndoAfterShardRestore(t *testing.T, writeUnshipped func(versionFixture)) (body string) {

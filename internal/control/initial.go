@@ -115,7 +115,11 @@ func (c *Configuration) sortNodes() {
 
 // placeCluster starts an incarnation of the cluster at site on its current members.
 func (c *Configuration) placeCluster(site topology.Site, incarnation uint32) error {
-	replicas, err := placement.PlaceShards(c.ListNodes(site), c.ShardCount)
+	placeShards := placement.PlaceShards
+	if c.ClusterVersion < release.VersionRecoveryRules {
+		placeShards = placement.PlaceShardsOnNeighbors
+	}
+	replicas, err := placeShards(c.ListNodes(site), c.ShardCount)
 	if err != nil {
 		return newInvalidError("cluster %s: %v", site, err)
 	}

@@ -20,10 +20,18 @@ const ReplicaCount = 3
 // A node therefore exchanges Raft messages with about four peers, which gives
 // large batches and few sets of three nodes whose loss destroys a shard.
 func PlaceShards(nodes []topology.Node, shardCount int) ([][]topology.NodeID, error) {
+	return placeOnRing(nodes, spreadRing(interleaveDomains(nodes)), shardCount)
+}
+
+// PlaceShardsOnNeighbors is PlaceShards below release.VersionRecoveryRules, whose ring follows the order of nodes.
+func PlaceShardsOnNeighbors(nodes []topology.Node, shardCount int) ([][]topology.NodeID, error) {
+	return placeOnRing(nodes, interleaveDomains(nodes), shardCount)
+}
+
+func placeOnRing(nodes, ring []topology.Node, shardCount int) ([][]topology.NodeID, error) {
 	if err := CheckDomains(nodes); err != nil {
 		return nil, err
 	}
-	ring := interleaveDomains(nodes)
 	shards := make([][]topology.NodeID, shardCount)
 	for shard := range shards {
 		var domains []string

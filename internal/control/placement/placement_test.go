@@ -131,3 +131,22 @@ func TestChooseVoters(t *testing.T) {
 		}
 	}
 }
+
+// Each shard must keep a leader outside any run of successive nodes that are slow together.
+func TestReplicasAreNotNeighbors(t *testing.T) {
+	for _, test := range []struct{ nodeCount, domainCount, slowCount int }{{40, 5, 16}, {40, 40, 8}, {40, 4, 16}, {20, 20, 3}, {15, 5, 6}, {21, 3, 8}} {
+		nodes := newNodes(topology.ClusterA, test.nodeCount, test.domainCount)
+		shards, err := PlaceShards(nodes, 2*test.nodeCount)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for start := range test.nodeCount - test.slowCount + 1 {
+			slow := listIDs(nodes[start : start+test.slowCount])
+			for shard, replicas := range SelectLeaders(shards, nil, slow) {
+				if slices.Contains(slow, replicas[0]) {
+					t.Fatalf("%+v: shard %d has the replicas %v, which are all among %v", test, shard, replicas, slow)
+				}
+			}
+		}
+	}
+}

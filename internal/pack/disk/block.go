@@ -50,6 +50,15 @@ func (e blockEncoder) appendBlock(buffer []byte, blockIndex int64, data []byte) 
 	return binary.LittleEndian.AppendUint32(append(buffer, data...), checksum)
 }
 
+// appendBlocks appends the blocks of piece, the first of which has blockIndex.
+func (e blockEncoder) appendBlocks(buffer []byte, blockIndex int64, piece []byte) []byte {
+	for data := range slices.Chunk(piece, blockDataSize) {
+		buffer = e.appendBlock(buffer, blockIndex, data)
+		blockIndex++
+	}
+	return buffer
+}
+
 func (s checksumSeed) decodeBlock(blockIndex int64, block []byte) (data []byte, isIntact bool) {
 	if len(block) < checksumSize {
 		return nil, false

@@ -56,6 +56,8 @@ type Disk struct {
 	readerCount             atomic.Int32
 	// hasBlockingWriteback is set if the file system cannot start a writeback without a full sync, as on ZFS.
 	hasBlockingWriteback atomic.Bool
+	// rejectsDirectWrites is set if the device needs a larger alignment than blockSize.
+	rejectsDirectWrites atomic.Bool
 
 	mutex  sync.Mutex
 	health health

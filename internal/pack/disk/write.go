@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"strconv"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -32,7 +31,11 @@ func (d *Disk) Write(ctx context.Context, id pack.FragmentID, size int64, receiv
 	if err != nil {
 		return d.observeWriteError(err)
 	}
-	if err = d.writePieces(ctx, file, blockEncoder{newChecksumSeed(id), damagedOffsets}, size, receivePiece); err == nil {
+	writePieces := d.writePieces
+	if scheduler.GetClass(ctx) != scheduler.ClassUser && !d.rejectsDirectWrites.Load() && pagecache.SetDirect(file, true) == nil {
+		writePieces = d.writePiecesDirectly
+	}
+	if err = writePieces(ctx, file, blockEncoder{newChecksumSeed(id), damagedOffsets}, size, receivePiece); err == nil {
 		err = d.observeWriteError(d.measureSync(func() error { return d.publishFile(file, path, id) }))
 	}
 	defer d.operations.endOperation(d.operations.beginOperation())
@@ -49,12 +52,9 @@ func (d *Disk) Write(ctx context.Context, id pack.FragmentID, size int64, receiv
 
 func (d *Disk) writePieces(ctx context.Context, file vfs.File, encoder blockEncoder, size int64, receivePiece func() ([]byte, error)) error {
 	for offset, writebackStart := int64(0), int64(0); offset < size; offset += PieceSize {
-		piece, err := receivePiece()
+		piece, err := receiveWholePiece(receivePiece, offset, size)
 		if err != nil {
 			return err
-		}
-		if expected := min(PieceSize, size-offset); int64(len(piece)) != expected {
-			return fmt.Errorf("the piece at offset %d has %d bytes, expected %d", offset, len(piece), expected)
 		}
 		end := offset + int64(len(piece))
 		err = d.observeError(d.writeBlocks(file, encoder, offset/blockDataSize, piece, end == size))
@@ -70,6 +70,15 @@ func (d *Disk) writePieces(ctx context.Context, file vfs.File, encoder blockEnco
 		}
 	}
 	return nil
+}
+
+// receiveWholePiece returns the piece at offset of a fragment of size bytes.
+func receiveWholePiece(receivePiece func() ([]byte, error), offset, size int64) ([]byte, error) {
+	piece, err := receivePiece()
+	if expected := min(PieceSize, size-offset); err == nil && int64(len(piece)) != expected {
+		return nil, fmt.Errorf("the piece at offset %d has %d bytes, expected %d", offset, len(piece), expected)
+	}
+	return piece, err
 }
 
 // writeBack sends the fragment's bytes from start to end to the device. Background work holds a credit until
@@ -103,15 +112,15 @@ func (d *Disk) writeBack(ctx context.Context, file vfs.File, start, end int64) e
 func (d *Disk) writeBlocks(file vfs.File, encoder blockEncoder, blockIndex int64, piece []byte, isLast bool) error {
 	buffer := borrowBlockBuffer(len(piece)/blockDataSize + 1)
 	defer returnBlockBuffer(buffer)
-	blocks := (*buffer)[:0]
-	for data := range slices.Chunk(piece, blockDataSize) {
-		blocks = encoder.appendBlock(blocks, blockIndex, data)
-		blockIndex++
-	}
+	blocks := encoder.appendBlocks((*buffer)[:0], blockIndex, piece)
 	if isLast && len(piece)%blockDataSize == 0 {
-		blocks = encoder.appendBlock(blocks, blockIndex, nil)
+		blocks = encoder.appendBlock(blocks, blockIndex+int64(len(piece)/blockDataSize), nil)
 	}
 	defer d.operations.endOperation(d.operations.beginOperation())
+	return d.appendBytes(file, blocks)
+}
+
+func (d *Disk) appendBytes(file vfs.File, blocks []byte) error {
 	size, err := file.Write(blocks)
 	d.writtenBytes.Add(uint64(size))
 	return err

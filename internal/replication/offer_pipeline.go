@@ -56,13 +56,16 @@ func (w *worker) startBatch(ctx context.Context, r *round, batch *offerBatch, re
 		return w.sendBatch(ctx, batch, r.loadSlots)
 	}
 	acquireSlots := func() error {
+		if err := waitForDispatch(ctx, r.correctionsSent); err != nil {
+			return err
+		}
 		if err := wait.AcquireSlot(ctx, r.window.slots); err != nil {
 			return err
 		}
 		return wait.AcquireSlot(ctx, r.loadSlots)
 	}
 	if isPacked {
-		packed, err := w.packBodies(ctx, objects)
+		packed, err := w.packBodies(ctx, r.packs, objects)
 		if err != nil {
 			return err
 		}
@@ -100,7 +103,7 @@ func (w *worker) startBatch(ctx context.Context, r *round, batch *offerBatch, re
 	return nil
 }
 
-// waitForDispatch waits until dispatched, a value of round.packedDispatch, is nil or closed.
+// waitForDispatch waits until dispatched, a value of round.packedDispatch or round.correctionsSent, is nil or closed.
 func waitForDispatch(ctx context.Context, dispatched <-chan struct{}) error {
 	if dispatched == nil {
 		return nil

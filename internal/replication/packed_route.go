@@ -45,8 +45,8 @@ func (w *worker) mayBuildPacks(route packedRoute) bool {
 
 // selectOfferRoute selects the route of the next batch, and the size of its bodies. Their records
 // usually limit a drain of small bodies, so these need no evidence about the link.
-func (w *worker) selectOfferRoute() (isPacked bool, maxBodySize int) {
-	if w.mayBuildPacks(w.offerPacks) && w.builder.GetLinkMeter().GetState() != builder.LinkScarce {
+func (w *worker) selectOfferRoute(route packedRoute) (isPacked bool, maxBodySize int) {
+	if w.mayBuildPacks(route) && w.builder.GetLinkMeter().GetState() != builder.LinkScarce {
 		return true, maxPackedBatchBodySize
 	}
 	return false, maxBatchBodySize
@@ -93,8 +93,8 @@ type packedBodies struct {
 	release func() // Called once the peer has answered the offers, or never will.
 }
 
-// packBodies adds the bodies that objects need to the offer pipeline's pack, once its window has room. It returns nil if there are none.
-func (w *worker) packBodies(ctx context.Context, objects []shard.DirtyObject) (*packedBodies, error) {
+// packBodies adds the bodies that objects need to the current pack of route, once its window has room. It returns nil if there are none.
+func (w *worker) packBodies(ctx context.Context, route packedRoute, objects []shard.DirtyObject) (*packedBodies, error) {
 	var packed packedBodies
 	var byteCount int64
 	locators := make([]shard.BodyLocator, 0, len(objects))
@@ -106,13 +106,13 @@ func (w *worker) packBodies(ctx context.Context, objects []shard.DirtyObject) (*
 	if len(locators) == 0 {
 		return nil, nil
 	}
-	if err := w.offerPacks.byteWindow.Acquire(ctx, byteCount); err != nil {
+	if err := route.byteWindow.Acquire(ctx, byteCount); err != nil {
 		return nil, err
 	}
-	packed.share = w.offerPacks.AddBodies(w.applyDrainFloor(ctx, len(locators), int(byteCount)), locators...)
+	packed.share = route.AddBodies(w.applyDrainFloor(ctx, len(locators), int(byteCount)), locators...)
 	packed.release = func() {
 		packed.share.Release()
-		w.offerPacks.byteWindow.Release(byteCount)
+		route.byteWindow.Release(byteCount)
 	}
 	return &packed, nil
 }

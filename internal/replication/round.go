@@ -57,6 +57,9 @@ type round struct {
 	elasticCorrections []*offerBatch
 	// packedDispatch is closed once every batch so far on the packed route has its slots. It is nil before the first.
 	packedDispatch chan struct{}
+	packs          packedRoute
+	// correctionsSent is nil unless this is the copy of a round for a passFinal that runs beside the early passes. Its offers wait until it is closed.
+	correctionsSent <-chan struct{}
 }
 
 func (w *worker) runOfferPipeline(ctx context.Context) {
@@ -103,7 +106,7 @@ func (w *worker) runRound(ctx context.Context, window *batchWindow) (isCopying b
 		head, claimed, _ = w.Shard.GetDirtyRange()
 	}
 
-	r := &round{from: head, to: claimed, startedAt: time.Now(), window: window, loadSlots: make(chan struct{}, maxBatchesLoading), batches: make(chan *offerBatch, maxUnacknowledgedBatches)}
+	r := &round{from: head, to: claimed, startedAt: time.Now(), window: window, packs: w.offerPacks, loadSlots: make(chan struct{}, maxBatchesLoading), batches: make(chan *offerBatch, maxUnacknowledgedBatches)}
 	age := time.Duration(w.options.Server.ReadClock().Time-w.Shard.GetOldestDirty().Time) * time.Millisecond
 	r.isSteady = claimed-head <= maxSteadyRoundLength && age < maxSteadyRoundAge && w.Shard.HoldsEpoch()
 	r.tasks, ctx = errgroup.WithContext(ctx)
@@ -134,14 +137,20 @@ func (w *worker) sendBatches(ctx context.Context, r *round) error {
 	for position := range early.ListPositions() {
 		r.taken.Set(uint(position - r.from))
 	}
-	if w.hasEarlyPasses(r) {
+	sendEarlyPasses := func() error {
 		if err := w.sendPass(ctx, r, passRecords, w.Shard.GetCorrectedEnd()); err != nil {
 			return err
 		}
 		if err := r.waitForLinkAdmission(ctx); err != nil {
 			return err
 		}
-		if err := w.sendPass(ctx, r, passBodies, r.from); err != nil {
+		return w.sendPass(ctx, r, passBodies, r.from)
+	}
+	if w.hasEarlyPasses(r) {
+		if isPacked, _ := w.selectOfferRoute(r.packs); isPacked {
+			return w.sendPassesWithEarlyPacks(ctx, r, sendEarlyPasses)
+		}
+		if err := sendEarlyPasses(); err != nil {
 			return err
 		}
 	}
@@ -191,7 +200,7 @@ func (w *worker) sendPass(ctx context.Context, r *round, current pass, from uint
 		if class == scheduler.ClassRepair {
 			r.elasticCorrections = append(r.elasticCorrections, batch)
 		}
-		isPacked, maxBodySize := w.selectOfferRoute()
+		isPacked, maxBodySize := w.selectOfferRoute(r.packs)
 		objects, err := reader.Read(batchLength, maxBodySize)
 		if err != nil {
 			return err
@@ -217,6 +226,9 @@ func (w *worker) sendPass(ctx context.Context, r *round, current pass, from uint
 func (r *round) makeFilter(current pass, onTaken func(*shard.DirtyEntry)) shard.DirtyFilter {
 	taken := r.taken.Clone() // The reader looks ahead while the pass adds to it.
 	isUntaken := func(entry *shard.DirtyEntry) bool { return !taken.Test(uint(entry.Position - r.from)) }
+	if current == passFinal && r.correctionsSent != nil {
+		return shard.DirtyFilter{SelectsEntry: func(entry *shard.DirtyEntry) bool { return !entry.IsCorrection() && isUntaken(entry) }, OnSkip: onTaken}
+	}
 	if current == passFinal {
 		return shard.DirtyFilter{SelectsEntry: isUntaken, OnSkip: onTaken}
 	}

@@ -1,0 +1,10 @@
+# The drain at full scale: its start, its bulk and its tail
+
+## Questions for separate machines
+
+One machine shows neither the network's limit nor noisy neighbors.
+
+1. On the slice, what does the drain wait for in its first seconds and in its bulk? How fast is it with every limit for users lifted, and how fast can it be within the gates?
+2. What does each change gain there, and do the changes made for one machine harm separate machines?
+3. Is the drain of real sizes on a capped link no slower?
+4. At full scale, do replicas that are not neighbors shorten the last tenth?

@@ -17,3 +17,6 @@ The comparison then requires a removal for each absent version of the source. Th
 Importing the history again needs versions beneath an existing one, which no write can issue.
 
 **Limit.** The operator must copy the history of such a key, as for every `different` one. An upload under cluster version 4 has no flag.
+By reasoning, a key is also `different` if a user has removed all its imported versions by ID on a cluster that had not yet received any, because those tombstones lack `ContentIsImported`. That takes `import close --force`.
+
+On real processes, the case of [import11-03](bug-import11-03.md) in which a delete marker ships before its removal is now `different` too.

@@ -331,7 +331,7 @@ func (tx *transaction) storeCeiling(plan *ceilingPlan) error {
 // storeOfferCeiling is beginCeiling and storeCeiling for the offer at index, which is the only one of its object and has had outcome.
 func (m *Merge) storeOfferCeiling(tx *transaction, index int, outcome Outcome) error {
 	unit := Unit{Start: index, End: index + 1}
-	if outcome.IsSettled() && !m.mayChangeKnownChanges(&tx.state, unit) {
+	if outcome.IsSettled() && !m.mayChangeKnownChanges(tx.getView(), unit) {
 		return nil
 	}
 	effects := []OfferEffect{{Outcome: outcome}}

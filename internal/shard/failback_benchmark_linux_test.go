@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/epochstore/epochstore/internal/base/codec"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/object"
@@ -47,7 +49,7 @@ func openTestSite(b *testing.B, epoch object.Epoch, versioning Versioning) *test
 	for index := range site.shards {
 		site.shards[index] = New(topology.GetOwner(epoch))
 		require.NoError(b, site.shards[index].Load(site.store.OpenTable(uint32(index))))
-		for _, command := range []Command{&SummarizeVersions{}, &DigestRecords{}, &AdvanceEpoch{Epoch: 1}} {
+		for _, command := range []Command{&SummarizeVersions{}, &DigestRecords{}, &IndexLifetimes{}, &AdvanceEpoch{Epoch: 1}} {
 			site.runCommand(site.shards[index], command, 0)
 		}
 	}
@@ -124,7 +126,7 @@ func (s *testSite) measureStage(label string, total *time.Duration, work func())
 
 // readOffers returns the offers of objects, as package replication builds them.
 func (s *testSite) readOffers(sender *Shard, objects []DirtyObject) *Merge {
-	merge := &Merge{Epoch: sender.GetEpoch(), HasUnits: true, StoresCeilings: true}
+	merge := &Merge{Epoch: sender.GetEpoch(), HasUnits: true, StoresCeilings: true, TracksKnownChanges: true}
 	var keys []object.Key
 	groups := map[object.Key][]DirtyObject{}
 	makeOffer := func(dirty DirtyObject) Offer {
@@ -273,8 +275,20 @@ func (c *testShippingCost) reportMetrics(b *testing.B, label string) {
 	}
 }
 
+// hashRows returns a hash of the keys and values of all rows of shards, without the lists of bodies.
+func hashRows(b *testing.B, shards []*Shard) (hash uint64) {
+	for _, shard := range shards {
+		rows := require.Value(shard.table.Load().NewIterator(nil, []byte{0xff}))
+		for isValid := rows.First(); isValid; isValid = rows.Next() {
+			hash = xxh3.HashSeed(rows.Row().Value, xxh3.HashSeed(rows.Key(), hash))
+		}
+		require.NoError(b, rows.Close())
+	}
+	return hash
+}
+
 // BenchmarkFailback measures the state machine's share of a failback under Zipf traffic: the drain, and the return of the new
-// primary's writes. Its work is deterministic, so a change that keeps every result keeps the digest. Use -benchtime 1x.
+// primary's writes. Its work is deterministic, so a change that keeps every row keeps the digest. Use -benchtime 1x.
 // It offers no record again, and a profile has the label "stage".
 func BenchmarkFailback(b *testing.B) {
 	const writesPerRound = 100
@@ -308,11 +322,7 @@ func BenchmarkFailback(b *testing.B) {
 			})
 			drain.reportMetrics(b, "drain")
 			reverse.reportMetrics(b, "return")
-			var digest Digest
-			for _, shard := range slices.Concat(standby.shards[:], primary.shards[:]) {
-				digest = digest.Add(shard.published.Load().Digest)
-			}
-			b.ReportMetric(float64(digest.Sum%1e9), "digest")
+			b.ReportMetric(float64(hashRows(b, slices.Concat(standby.shards[:], primary.shards[:]))%1e9), "digest")
 			b.ReportMetric(0, "ns/op")
 		})
 	}

@@ -84,7 +84,7 @@ func (c *keyEditCache) listReportedEdits(source view) (_ keyEdits, err error) {
 
 // findSentinel reports whether the object has a sentinel.
 func (c *keyEditCache) findSentinel(source view) (_ bool, err error) {
-	if !c.isSentinelKnown {
+	if !c.isSentinelKnown && source.sparseRows.mayHaveRow(sparseSentinel, c.key) {
 		_, c.hasSentinel, err = source.rows.Get(makeRecordKey(makeKeyEditSentinel(c.key)))
 		c.isSentinelKnown = err == nil
 	}

@@ -126,7 +126,7 @@ func (tx *transaction) removeKeyEdit(key object.Key) (err error) {
 	if _, row.exists, err = tx.batch.Get(row.rowKey); !row.exists {
 		return err
 	}
-	tx.batch.Delete(row.rowKey)
+	tx.deleteValue(row.rowKey)
 	return tx.updateKeyEditIndex(&row, false)
 }
 

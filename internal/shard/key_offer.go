@@ -43,7 +43,11 @@ func (m *Merge) mergeRecords(source view, row *recordRow, offer *Offer) (merged 
 	if merged = object.Merge(row.Record, offer.Record); merged.Content.Source != nil {
 		purge, err := source.findPrefixVersion(offer.Key)
 		// The offer of a self-copy can be delayed past the collection of a purge, and still be above the stable version.
-		collected, _, historyError := findCollectedPurge(source.rows, offer.Key.GetObjectKey())
+		var collected object.Version
+		var historyError error
+		if source.sparseRows.mayHavePurgeHistory() {
+			collected, _, historyError = findCollectedPurge(source.rows, offer.Key.GetObjectKey())
+		}
 		if err := errors.Join(err, historyError); err != nil {
 			return merged, err
 		}

@@ -53,7 +53,7 @@ const manyKeyEdits = 64
 
 // HasManyKeyEdits reports whether merge is slow to apply, because an object of its units has at least manyKeyEdits.
 func (s *Shard) HasManyKeyEdits(merge *Merge) (bool, error) {
-	source := s.getView()
+	source := s.getFilteredView()
 	for _, unit := range merge.Units {
 		if unit.Start == unit.End {
 			continue
@@ -66,7 +66,7 @@ func (s *Shard) HasManyKeyEdits(merge *Merge) (bool, error) {
 }
 
 func (v view) hasManyKeyEdits(key object.Key) (bool, error) {
-	if !v.state.mayHaveSentinels() {
+	if !v.state.mayHaveSentinels() || !v.sparseRows.mayHaveRow(sparseSentinel, key) {
 		return false, nil
 	}
 	if v.state.hasSummaries() { // The count includes snapshots, so it is only a bound.

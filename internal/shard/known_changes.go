@@ -48,14 +48,15 @@ func (tx *transaction) countKnownChange(kind knownChangeKind, isStored bool) {
 }
 
 func (tx *transaction) deleteKnownChange(kind knownChangeKind, key object.Key) {
-	tx.batch.Delete(kind.makeRowKey(key))
+	tx.deleteValue(kind.makeRowKey(key))
 	*tx.state.KnownChanges.selectCount(kind)--
 }
 
 // mayChangeKnownChanges reports false if unit, whose offers have all merged, can neither add to the known changes nor end any.
-func (m *Merge) mayChangeKnownChanges(current *state, unit Unit) bool {
+func (m *Merge) mayChangeKnownChanges(source view, unit Unit) bool {
 	isVersioned := unit.End > unit.Start+1 || !m.Offers[unit.Start].Key.IsObject() || m.IsPull
-	return !unit.IsComplete() || unit.OmittedCurrent != nil || (isVersioned && current.KnownChanges.MissingChanges > 0)
+	return !unit.IsComplete() || unit.OmittedCurrent != nil ||
+		(isVersioned && source.state.KnownChanges.MissingChanges > 0 && source.sparseRows.mayHaveRow(sparseMissingChanges, m.Offers[unit.Start].Key))
 }
 
 // planKnownChanges returns the rows to store once the offers of unit have had effects. source must show that state.
@@ -69,7 +70,7 @@ func (m *Merge) planKnownChanges(s *Shard, source cursorSource, unit Unit, effec
 			unmerged = append(unmerged, offer)
 		}
 	}
-	if err != nil || (len(unmerged) == 0 && !m.mayChangeKnownChanges(source.state, unit)) {
+	if err != nil || (len(unmerged) == 0 && !m.mayChangeKnownChanges(source.view, unit)) {
 		return nil, nil, err
 	}
 	if edits, err = m.planOvertakingEdits(source.view, unit, unmerged); err != nil {

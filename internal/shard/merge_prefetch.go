@@ -20,9 +20,9 @@ type evaluationBuffers struct {
 
 var evaluationPool = sync.Pool{New: func() any { return new(evaluationBuffers) }}
 
-// openView is Shard.getView with rows that are valid until the next Get, as those of a batch are.
+// openView is Shard.getFilteredView with rows that are valid until the next Get, as those of a batch are.
 func (b *evaluationBuffers) openView(s *Shard) view {
-	source := s.getView()
+	source := s.getFilteredView()
 	b.rows.Table, source.rows = s.table.Load(), &b.rows
 	b.editCache, source.editCache = keyEditCache{}, &b.editCache
 	return source

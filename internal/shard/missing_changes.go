@@ -54,7 +54,7 @@ func comparePositions(x, y object.VersionInfo) int { return x.GetPosition().Comp
 
 // loadMissingChanges returns the row of the object key without the changes that have merged.
 func (v view) loadMissingChanges(key object.Key) (missing *missingChanges, err error) {
-	if missing = new(missingChanges); v.state.KnownChanges.MissingChanges == 0 {
+	if missing = new(missingChanges); v.state.KnownChanges.MissingChanges == 0 || !v.sparseRows.mayHaveRow(sparseMissingChanges, key) {
 		return missing, nil
 	}
 	if missing.isStored, err = getValue(v.rows, kindMissingChanges.makeRowKey(key), missing); err != nil {

@@ -64,6 +64,9 @@ func (m *Merge) applyOvertakingEdit(source view, local *object.Record, offer *Of
 	if !m.TracksKnownChanges || source.state.KnownChanges.OvertakingEdits == 0 || !mayBringBody || !offer.Key.IsObjectOrVersion() || !offer.Record.HasContent() {
 		return false, nil
 	}
+	if !source.sparseRows.mayHaveRow(sparseOvertakingEdit, offer.Key) {
+		return false, nil
+	}
 	edit, err := m.loadOvertakingEdit(source, offer)
 	if err != nil || !edit.Record.HasContent() {
 		return false, err

@@ -23,7 +23,9 @@ type pendingUnit struct {
 
 func (v view) loadPending(key object.Key) (pending *pendingUnit, err error) {
 	pending = new(pendingUnit)
-	pending.isStored, err = getValue(v.rows, makePendingKey(key), pending)
+	if v.sparseRows.mayHaveRow(sparsePending, key) {
+		pending.isStored, err = getValue(v.rows, makePendingKey(key), pending)
+	}
 	if pending.SenderIncarnation < v.state.Copy.PeerIncarnation { // The sender was rebuilt or restored, so the bodies may be lost.
 		pending.Offers, pending.PulledVersion = nil, object.Version{}
 	}
@@ -158,7 +160,7 @@ func (tx *transaction) collectPending(key object.Key) error {
 	}
 	pending, err := tx.getView().loadPending(key)
 	if pending.isStored && !pending.getLatestContent().After(tx.state.Stable) {
-		tx.batch.Delete(makePendingKey(key))
+		tx.deleteValue(makePendingKey(key))
 		tx.state.PendingCount--
 	}
 	return err

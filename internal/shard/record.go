@@ -156,7 +156,7 @@ func (tx *transaction) removeRecord(row *recordRow) error {
 	if tx.onViolation != nil {
 		tx.checkRemoval(row)
 	}
-	tx.batch.Delete(row.rowKey)
+	tx.deleteValue(row.rowKey)
 	tx.setUsage(row, BucketUsage{})
 	tx.setDigest(row, Digest{})
 	if err := tx.updateSummary(row, nil); err != nil {

@@ -72,6 +72,7 @@ func newUnsummarizedReplica(t testingT, cluster topology.Site) *testReplica {
 	t.Cleanup(func() {
 		if !replica.ignoresInvariants {
 			require.NoError(t, replica.CheckCounters())
+			replica.checkSparseRows()
 		}
 	})
 	replica.run(&AdvanceEpoch{Epoch: 1})

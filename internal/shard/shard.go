@@ -51,6 +51,7 @@ type Shard struct {
 	hiddenScanLock  chan struct{} // Held by the one cursor that reads a long run of delete markers.
 	recorders       changeRecorders
 	emptyNamespaces atomic.Pointer[emptyNamespaces]
+	sparseRows      atomic.Pointer[sparseRowFilter]
 	watches         contentWatches
 	backlogSummary  atomic.Pointer[object.BacklogSummary] // Not replicated.
 	// evictionPausedAt is the time of the last PauseEviction. It is not replicated.
@@ -77,7 +78,9 @@ func (s *Shard) WithPackReader(reader pack.Reader) *Shard {
 // Load reads the state that the replica caches in memory from table.
 func (s *Shard) Load(table *rowstore.Table) error {
 	s.applySequence.Or(1)
+	s.sparseRows.Store(nil)
 	s.table.Store(table)
+	s.sparseRows.Store(loadSparseRowFilter(table))
 	s.state = newState()
 	s.sessions = map[topology.NodeID]*sessionList{}
 	if _, err := getValue(table, stateKey, &s.state); err != nil {

@@ -59,14 +59,22 @@ type rowReader interface {
 type view struct {
 	rows         rowReader
 	state        *state
-	editCache    *keyEditCache // May be nil.
-	versionCache *versionCache // Nil outside a transaction.
+	editCache    *keyEditCache    // May be nil.
+	versionCache *versionCache    // Nil outside a transaction.
+	sparseRows   *sparseRowFilter // May be nil.
 }
 
 func (s *Shard) getView() view { return view{rows: s.table.Load(), state: s.published.Load()} }
 
+// getFilteredView is getView for a reader that needs no single moment. It may miss a sparse row that the open batch deletes.
+func (s *Shard) getFilteredView() view {
+	source := s.getView()
+	source.sparseRows = s.sparseRows.Load()
+	return source
+}
+
 func (tx *transaction) getView() view {
-	return view{rows: tx.batch, state: &tx.state, versionCache: &tx.buffers.versions}
+	return view{rows: tx.batch, state: &tx.state, versionCache: &tx.buffers.versions, sparseRows: tx.sparseRows.Load()}
 }
 
 // getValue decodes the row at key into value, and reports whether it exists.
@@ -110,6 +118,7 @@ func (tx *transaction) setRow(key []byte, value msgp.Marshaler, body rowstore.Bo
 		tx.checkRowWrite(key, value)
 	}
 	tx.buffers.value = codec.Append(tx.buffers.value[:0], value)
+	tx.countSparseRow(key, true)
 	tx.batch.Set(key, tx.buffers.value, body)
 }
 

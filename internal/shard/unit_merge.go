@@ -139,6 +139,9 @@ func (v view) mayHavePending(key object.Key) (bool, error) {
 	if v.state.PendingCount == 0 || !v.state.hasSummaries() {
 		return v.state.PendingCount > 0, nil
 	}
+	if !v.sparseRows.mayHaveRow(sparsePending, key) {
+		return false, nil
+	}
 	_, found, err := v.rows.Get(makePendingKey(key))
 	return found, err
 }
@@ -322,7 +325,7 @@ func (p *unitPlan) findCopy(edit object.KeyEdit) int {
 
 // EvaluateUnit is EvaluateOffer for the offers of a unit of merge. It also reports whether the unit needs a log write.
 func (s *Shard) EvaluateUnit(merge *Merge, unit Unit) (effects []OfferEffect, needsWrite bool, err error) {
-	needsPlan, err := merge.needsPlan(s.getView(), unit)
+	needsPlan, err := merge.needsPlan(s.getFilteredView(), unit)
 	if err != nil {
 		return nil, false, err
 	}

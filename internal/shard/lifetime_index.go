@@ -206,6 +206,7 @@ func (i *lifetimeIndex) storeChild(tx *transaction, number uint64, node *lifetim
 
 func (i *lifetimeIndex) storeNode(tx *transaction, number uint64, node *lifetimeNode) {
 	if i.nodes[number] = node; len(node.entries) == 0 {
+		node.lastNumber = 0 // As when the node is loaded again.
 		tx.batch.Delete(i.makeNodeKey(number))
 		return
 	}

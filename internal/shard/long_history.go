@@ -75,7 +75,7 @@ func (v view) hasLongHistory(key object.Key) (bool, error) {
 	return summary.hasLifetimeIndex && err == nil, err
 }
 
-// updateLifetimeIndex is the part of updateSummary for the lifetime index. summary must count the row of key.
+// updateLifetimeIndex is the part of updateSummary for the lifetime index. summary must be that of the versionCache, and count the row of key.
 func (tx *transaction) updateLifetimeIndex(summary *versionSummary, key object.Key, stored *object.Record) error {
 	limit := tx.state.ShortHistoryLength
 	if !summary.hasLifetimeIndex && (limit == 0 || summary.rowCount <= limit) {
@@ -96,7 +96,7 @@ func (tx *transaction) updateLifetimeIndex(summary *versionSummary, key object.K
 		})
 		summary.hasLifetimeIndex = true
 	}
-	index := openLifetimeIndex(tx.batch, objectKey)
+	index := tx.getView().getLifetimeIndex(objectKey)
 	for _, row := range append(rows, changed) {
 		err = errors.Join(err, index.setLifetime(tx, row.position, row.end))
 	}
@@ -106,7 +106,7 @@ func (tx *transaction) updateLifetimeIndex(summary *versionSummary, key object.K
 // scanIndexedVersions is Shard.scanVersionRows for an object with a long history.
 func (v view) scanIndexedVersions(key object.Key, above object.VersionID, visit func(*object.Record) bool) error {
 	var row recordRow
-	for index := openLifetimeIndex(v.rows, key); ; {
+	for index := v.getLifetimeIndex(key); ; {
 		position, err := index.findPosition(above, false, beforeHighestVersion)
 		if err != nil || position == (object.VersionID{}) {
 			return err

@@ -3,6 +3,7 @@ package shard
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -231,4 +232,23 @@ func TestLifetimeIndexFindsTheHighestVersionAtAWrite(t *testing.T) {
 		t.Errorf("the empty index has the node %q", nodes.Key())
 	}
 	require.NoError(t, nodes.Close())
+}
+
+func TestBatchDecodesEachNodeOfALifetimeIndexOnce(t *testing.T) {
+	const versionCount = 4 * shortHistoryLength
+	replica, merge := newTestReplica(t, topology.ClusterB), &Merge{Epoch: 1, HasUnits: true, Units: []Unit{{End: versionCount}}}
+	replica.onViolation = nil // Its checks read rows.
+	for sequence := range uint64(versionCount) {
+		version := object.Version{Epoch: 1, Sequence: sequence + 1}
+		offer := Offer{Key: testKey.MakeVersionKey(object.VersionID{Version: version}), Record: object.Record{Content: object.Content{Flags: object.ContentHasVersionID}}}
+		offer.Record.SetVersions(object.AllRegisters, version)
+		merge.Offers = append(merge.Offers, offer)
+	}
+	var counter atomic.Int64
+	rowReadCounter.Store(&counter)
+	defer rowReadCounter.Store(nil)
+	replica.run(merge)
+	if rowLimit := int64(shortHistoryLength + 16); counter.Load() > rowLimit { // The first rows are read to build the index.
+		t.Errorf("the merge of %d versions decoded %d rows, expected at most %d", versionCount, counter.Load(), rowLimit)
+	}
 }

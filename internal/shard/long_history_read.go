@@ -28,7 +28,7 @@ type historyLoader struct {
 // It reads a fixed number of rows for each of edits, changed, selected and pending, and the siblings of each self-copy.
 func (v view) loadIndexedHistory(key object.Key, edits keyEdits, changed, selected []object.VersionID, removals map[object.Key]object.Version, pending []Offer) (keyHistory, error) {
 	l := historyLoader{
-		source: v, key: key, index: openLifetimeIndex(v.rows, key), removals: removals,
+		source: v, key: key, index: v.getLifetimeIndex(key), removals: removals,
 		isChanged: make(map[object.VersionID]bool, len(changed)), loaded: map[object.VersionID]*pastVersion{},
 	}
 	var null recordRow

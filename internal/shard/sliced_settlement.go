@@ -243,7 +243,7 @@ func (tx *transaction) deletePass(key object.Key) {
 func (p *settlementPass) selectNextRows(source view, key object.Key, rowLimit int) (selection rowSelection, err error) {
 	first := makeFollowingKey(p.Last)
 	if p.Last.GetNamespace() != object.NamespaceKeyEdits {
-		position, index := highestPosition, openLifetimeIndex(source.rows, key)
+		position, index := highestPosition, source.getLifetimeIndex(key)
 		if p.Last.IsVersion() {
 			position = p.Last.GetVersionID()
 		}

@@ -12,7 +12,8 @@ type versionCache struct {
 	key       object.Key // Of the object; zero if the cache is empty.
 	rowKey    []byte     // Of summary.
 	summary   versionSummary
-	lacksNull bool // The row of the null version is known not to exist.
+	lacksNull bool           // The row of the null version is known not to exist.
+	lifetimes *lifetimeIndex // Nil until it is needed.
 }
 
 // loadSummary returns the summary of the object key, which is valid until the next call.
@@ -20,12 +21,24 @@ func (c *versionCache) loadSummary(rows rowReader, key object.Key) (*versionSumm
 	if c.key == key {
 		return &c.summary, nil
 	}
-	c.key, c.rowKey, c.lacksNull = object.Key{}, appendObjectKey(c.rowKey[:0], prefixVersionSummary, key), false
+	c.key, c.rowKey, c.lacksNull, c.lifetimes = object.Key{}, appendObjectKey(c.rowKey[:0], prefixVersionSummary, key), false, nil
 	err := c.summary.loadRow(rows, c.rowKey)
 	if err == nil {
 		c.key = key
 	}
 	return &c.summary, err
+}
+
+// getLifetimeIndex is openLifetimeIndex that shares the decoded nodes among the reads and writes of a transaction.
+func (v view) getLifetimeIndex(key object.Key) *lifetimeIndex {
+	c := v.versionCache
+	if c == nil || c.key != key {
+		return openLifetimeIndex(v.rows, key)
+	}
+	if c.lifetimes == nil {
+		c.lifetimes = openLifetimeIndex(v.rows, key)
+	}
+	return c.lifetimes
 }
 
 // isKnownAbsent reports true if the cache of v shows that key has no row.

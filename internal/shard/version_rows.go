@@ -58,7 +58,7 @@ func (v view) openVersionRows(key object.Key, highest, end object.VersionID) (_ 
 func (v view) openVisibleRows(key object.Key, highest, end object.VersionID) (*versionRows, error) {
 	r, err := v.openVersionRows(key, highest, end)
 	if r.summary.hasLifetimeIndex && v.state.hasLifetimeIndexes() {
-		r.visibleIndex = openLifetimeIndex(v.rows, key)
+		r.visibleIndex = v.getLifetimeIndex(key)
 	}
 	return r, err
 }

@@ -52,13 +52,15 @@ func newIterator(point readPoint, base *pebble.Iterator, lower, upper []byte) *I
 // mergeWith is newIterator for any flushed rows.
 func (p readPoint) mergeWith(base flushedRows, lower, upper []byte) *Iterator {
 	i := &Iterator{view: p.view, base: base, lower: bytes.Clone(lower), upper: bytes.Clone(upper)}
-	store, directory := p.tree.store, findRangeDirectory(lower, upper)
+	store, directory, group := p.tree.store, findRangeDirectory(lower, upper), findRangeGroup(lower, upper)
 	for index, m := range p.view.memtables {
 		limit := p.limit
 		if index > 0 {
 			limit = m.getCommitted()
 		}
-		if len(directory) == 0 || m.mayContainDirectory(store, store.hashKey(directory)) {
+		if group != nil {
+			i.merger.cursors = m.appendGroupCursors(i.merger.cursors, limit, store, group)
+		} else if len(directory) == 0 || m.mayContainDirectory(store, store.hashKey(directory)) {
 			i.merger.cursors = m.appendCursors(i.merger.cursors, limit)
 		}
 	}

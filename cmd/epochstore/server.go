@@ -70,6 +70,7 @@ func runNode(ctx context.Context, options node.Options) error {
 	// A closed terminal or log pipe must not stop a node, and nothing needs a signal to be reloaded.
 	signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
 	options.Logger = slog.New(slog.NewTextHandler(os.Stderr, nil)).With("node", options.ID)
+	options.ConfineProcess = confineProcess
 	limitRuntimeMemory()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()

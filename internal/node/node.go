@@ -134,6 +134,7 @@ func (n *Node) openStorage() error {
 		return err
 	}
 	n.closeLater(n.log.Close)
+	n.confineStart()
 
 	n.store, err = rowstore.Open(rowstore.Options{
 		Scheduler:     n.scheduler,

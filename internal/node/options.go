@@ -46,6 +46,8 @@ type Options struct {
 	ListenClient    transport.ListenFunc // For the S3 and admin addresses.
 	GetProcessUsage func() (cpuSeconds float64, memoryBytes, peakMemoryBytes uint64)
 	Now             func() time.Time // The wall clock.
+	// ConfineProcess, unless nil, limits the process to part of the machine's cores until release is called.
+	ConfineProcess func() (release func())
 
 	// SegmentSize and MemoryBytes override the defaults of segmentlog.Options and rowstore.Options.
 	SegmentSize int

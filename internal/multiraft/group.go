@@ -39,11 +39,12 @@ const (
 )
 
 type proposal struct {
-	data       []byte
-	done       func(result any, err error)
-	class      scheduler.Class
-	term       uint64        // The only term in which it may enter the log, or zero for any.
-	stageStart time.Duration // The host's uptime when its current stage began.
+	data        []byte
+	done        func(result any, err error)
+	class       scheduler.Class
+	term        uint64        // The only term in which it may enter the log, or zero for any.
+	stageStart  time.Duration // The host's uptime when its current stage began.
+	submittedAt time.Duration // The same for its first stage.
 }
 
 // Group is the local replica of one Raft group. It is safe for concurrent use.
@@ -165,7 +166,8 @@ func (g *Group) CommitWhenAdmitted(ctx context.Context, term uint64, encode func
 }
 
 func (g *Group) submitProposal(next proposal) {
-	next.stageStart = g.host.getUptime()
+	next.submittedAt = g.host.getUptime()
+	next.stageStart = next.submittedAt
 	isFull, isWaiting, err := g.enqueueProposal(next)
 	switch {
 	case err != nil:
@@ -342,6 +344,7 @@ func (g *Group) endStage(proposals []proposal, ended stage.Stage) {
 	now := g.host.getUptime()
 	if ended == stage.Apply {
 		g.host.options.Scheduler.ObserveApplyLatency(now-proposals[0].stageStart, len(proposals))
+		g.host.options.Scheduler.ObserveWriteLatency(now-proposals[len(proposals)/2].submittedAt, len(proposals))
 	}
 	for index := range proposals {
 		g.host.GetStages().Observe(ended, now-proposals[index].stageStart)

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -29,6 +30,12 @@ const (
 	maxBaselineCost = 2 * SliceDuration
 	// These are the slowdowns that one reference latency adds. Another node can take a pack's fragment, but not a shard's records.
 	processorGain, transferGain = 1, 4
+	// A drain's records also delay the replication of users' writes, so a drain follows their whole latency (journal/drain-control-loop.md).
+	// On shared cores that needs a slowdown above lastingSlowdown for as long as the drain lasts.
+	drainGain, lastingDrainSlowdown = 1.5, 12
+	// drainInertia is the part of a fall of that slowdown that waits for the next interval. Offers take about a second
+	// from their reading to their merge, so a slowdown that fell at once would oscillate.
+	drainInertia = 0.9
 )
 
 // LatencySamples summarizes latencies so that the long ones weigh more. The zero value has no samples.
@@ -52,6 +59,8 @@ func (l *LatencySamples) GetRootMeanSquare() (latency time.Duration, hasSamples 
 // The speed is a function of that excess and not its integral, so the nodes of a cluster cannot drift apart.
 type governor struct {
 	slowdown atomic.Uint64 // The bits of a float64.
+	// These are zero except for the drainGovernor. See lastingDrainSlowdown and drainInertia.
+	lastingSlowdown, inertia float64
 
 	mutex sync.Mutex
 	// These describe the current interval.
@@ -84,6 +93,11 @@ func (s *Scheduler) ObserveApplyLatency(latency time.Duration, writeCount int) {
 	s.applyGovernor.observeLatency(latency, writeCount)
 }
 
+// ObserveWriteLatency reports the time from the arrival of writeCount writes of users at this node, their leader, until it had applied them.
+func (s *Scheduler) ObserveWriteLatency(latency time.Duration, writeCount int) {
+	s.drainGovernor.observeLatency(latency, writeCount)
+}
+
 // ObserveCommitLatency reports the time that the recent writes of one shard's users took to replicate to or from this node.
 func (s *Scheduler) ObserveCommitLatency(latency time.Duration) {
 	s.writeGovernor.observeLatency(latency, 1)
@@ -96,12 +110,20 @@ func (s *Scheduler) ObserveSyncLatency(latency time.Duration) {
 
 // GetSlowdowns returns the factors by which elastic work on the processors and on the disks runs below its full speed.
 func (s *Scheduler) GetSlowdowns() (processors, disks float64) {
-	processors = s.applyGovernor.getSlowdown()
+	processors = max(s.applyGovernor.getSlowdown(), s.GetDrainSlowdown())
 	disks = max(s.writeGovernor.getSlowdown(), s.syncGovernor.getSlowdown())
 	if s.isFlushBehind.Load() {
 		processors = maxSlowdown
 	}
 	return processors, disks
+}
+
+// GetDrainSlowdown returns the slowdown that the whole latency of users' writes imposes while the node receives a backlog, and otherwise 1.
+func (s *Scheduler) GetDrainSlowdown() float64 {
+	if !s.IsDraining() {
+		return 1
+	}
+	return s.drainGovernor.getSlowdown()
 }
 
 // LimitOperationSize returns the bytes, up to byteCount, that one operation on a disk should cover in the class of ctx.
@@ -128,6 +150,10 @@ func (s *Scheduler) EndInterval(state NodeState) {
 	s.applyGovernor.endInterval(processorGain, state.ProcessorWait, true)
 	s.writeGovernor.endInterval(transferGain, 0, false)
 	s.syncGovernor.endInterval(transferGain, 0, false)
+	if s.IsDraining() { // The work of its sender and of other receivers counts too.
+		s.drainGovernor.addElasticCost(maxBaselineCost)
+	}
+	s.drainGovernor.endInterval(drainGain, 0, false)
 }
 
 // endInterval adds extraLatency to that of the interval's samples. An interval without samples is idle unless hasExtraLatency.
@@ -140,12 +166,13 @@ func (g *governor) endInterval(gain float64, extraLatency time.Duration, hasExtr
 		g.recentLatencies = nil
 	}
 	excess := max(g.getFilteredLatencyLocked()-g.getNormalLatencyLocked(), 0)
-	if g.getSlowdown() > lastingSlowdown && excess > 0 {
+	if g.getSlowdown() > cmp.Or(g.lastingSlowdown, lastingSlowdown) && excess > 0 {
 		g.tolerance += toleranceRise
 	} else {
 		g.tolerance = max(g.tolerance-toleranceFall, 0)
 	}
 	slowdown := 1 + gain*float64(excess)/float64(max(g.getNormalLatencyLocked(), minReferenceLatency))
+	slowdown += g.inertia * max(g.getSlowdown()-slowdown, 0)
 	g.slowdown.Store(math.Float64bits(min(slowdown, maxSlowdown)))
 	g.samples, g.elasticCost = LatencySamples{}, 0
 }

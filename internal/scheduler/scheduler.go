@@ -30,6 +30,7 @@ const drainIdleTimeout = 3 * time.Second
 type Scheduler struct {
 	// applyGovernor slows the elastic work of the processors. The other two slow that of the disks, and so its transfers.
 	applyGovernor, writeGovernor, syncGovernor governor
+	drainGovernor                              governor // It slows the processors' work too, but only during a drain.
 	isFlushBehind                              atomic.Bool
 
 	network     *network
@@ -48,6 +49,7 @@ type Scheduler struct {
 // New returns the scheduler of an idle node.
 func New() *Scheduler {
 	s := &Scheduler{startTime: time.Now(), peers: map[topology.NodeID]*Resource{}}
+	s.drainGovernor.lastingSlowdown, s.drainGovernor.inertia = lastingDrainSlowdown, drainInertia
 	s.network = newNetwork(s)
 	s.processors.initialize(s.getElasticProcessorCount, &s.applyGovernor, &s.writeGovernor)
 	return s

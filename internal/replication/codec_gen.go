@@ -365,8 +365,8 @@ func (z *probeReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *pullRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint32(o, uint32(z.Epoch))
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
@@ -379,6 +379,7 @@ func (z *pullRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint8(o, uint8(z.LargeBody))
+	o = msgp.AppendFloat64(o, z.Slowdown)
 	return
 }
 
@@ -431,6 +432,14 @@ func (z *pullRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Slowdown, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Slowdown")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -445,7 +454,7 @@ func (z *pullRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *pullRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + z.Key.Msgsize() + z.ContentVersion.Msgsize() + msgp.Uint8Size
+	s = 1 + msgp.Uint32Size + z.Key.Msgsize() + z.ContentVersion.Msgsize() + msgp.Uint8Size + msgp.Float64Size
 	return
 }
 

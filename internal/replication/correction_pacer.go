@@ -15,7 +15,7 @@ import (
 // It is elastic while it is on schedule, and otherwise bypasses the primary's governor at a bounded rate (journal/first-seconds.md).
 
 const (
-	// correctionDeadline is the age of a round at which passRecords should be durable. It is not paced afterwards.
+	// correctionDeadline is the age of a round at which passRecords should be durable. It is wholly elastic afterwards.
 	correctionDeadline = 5 * time.Second
 	// correctionSchedule is the age at which the pass should have read its last entry. The rest is for the restart and the last answers.
 	correctionSchedule = 3 * time.Second
@@ -38,12 +38,16 @@ func (w *worker) admitCorrections(ctx context.Context, r *round, position uint64
 	for {
 		age := time.Since(r.startedAt)
 		r.elasticCorrections = slices.DeleteFunc(r.elasticCorrections, (*offerBatch).isAnswered)
-		if len(r.elasticCorrections) < maxElasticCorrectionBatches || age >= correctionDeadline {
+		if age >= correctionDeadline {
 			return scheduler.ClassRepair, nil
 		}
+		hasElasticSlot := len(r.elasticCorrections) < maxElasticCorrectionBatches
 		isLate := float64(position-r.from)/float64(r.to-r.from) < age.Seconds()/correctionSchedule.Seconds()
-		if isLate && w.urgentCorrections.Allow() {
+		if isLate && (!hasElasticSlot || w.options.Scheduler.IsDelayingOffers()) && w.urgentCorrections.Allow() {
 			return scheduler.ClassUrgent, nil
+		}
+		if hasElasticSlot {
+			return scheduler.ClassRepair, nil
 		}
 		select {
 		case <-r.elasticCorrections[0].answered:

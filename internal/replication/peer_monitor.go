@@ -125,7 +125,7 @@ func (s *Service) connectToPeers(configuration *control.Configuration) {
 }
 
 func (s *Service) sendProbes(configuration *control.Configuration) {
-	query := codec.Encode(&pullRequest{Epoch: configuration.Epoch})
+	query := codec.Encode(&pullRequest{Epoch: configuration.Epoch, Slowdown: s.options.Scheduler.GetReportedSlowdown()})
 	for _, node := range s.listPeerNodes(configuration) {
 		s.options.Transport.CallAsync(node, probeLane, methodProbe, PeerSilenceLimit, func(payload []byte, err error) {
 			if err == nil {
@@ -153,6 +153,7 @@ func (s *Service) serveProbe(call *transport.Request) {
 		call.ReplyError(fmt.Errorf("decode probe: %w", err))
 		return
 	}
+	s.options.Scheduler.ObservePrimarySlowdown(call.From, query.Slowdown)
 	var reply probeReply
 	for _, group := range s.options.Host.ListGroups() {
 		if group.GetID().IsControl() || !group.GetStatus().IsLeader {

@@ -81,6 +81,8 @@ type pullRequest struct {
 	Key            object.Key
 	ContentVersion object.Version // The sender's. Only a later body is returned.
 	LargeBody      largeBodyRoute // It needs release.VersionSettledKeys.
+	// Slowdown is the sender's scheduler.Scheduler.GetReportedSlowdown, in a probe. An older node neither sends nor reads it.
+	Slowdown float64
 }
 
 // largeBodyRoute says what a pull does about an inline body that would not travel with its offer.

@@ -205,6 +205,9 @@ func (w *worker) sendPass(ctx context.Context, r *round, current pass, from uint
 		if err != nil {
 			return err
 		}
+		if err := w.admitOffers(scheduler.WithClass(ctx, class), len(objects)); err != nil {
+			return err
+		}
 		for index := 0; current != passFinal && index < len(objects); index++ {
 			r.taken.Set(uint(objects[index].Entry.Position - r.from))
 		}

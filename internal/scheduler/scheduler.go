@@ -35,6 +35,7 @@ type Scheduler struct {
 
 	network     *network
 	processors  timeShare
+	offers      offerPacer
 	commandCost atomic.Int64 // The time that a recent elastic command took to apply.
 
 	startTime     time.Time
@@ -52,6 +53,7 @@ func New() *Scheduler {
 	s.drainGovernor.lastingSlowdown, s.drainGovernor.inertia = lastingDrainSlowdown, drainInertia
 	s.network = newNetwork(s)
 	s.processors.initialize(s.getElasticProcessorCount, &s.applyGovernor, &s.writeGovernor)
+	s.offers.initialize()
 	return s
 }
 

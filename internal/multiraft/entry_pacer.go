@@ -11,18 +11,26 @@ const maxEntryInterval = 10 * time.Millisecond
 // replicationSampleCount is about the number of entries after which a longer replication time counts.
 const replicationSampleCount = 8
 
+// Above a drain's batchingSlowdown the processors are short, and fewer entries save as much latency as they add (journal/drain-control-loop.md).
+// An interval adds half its length to a write's latency, which is too little to sustain that slowdown.
+const batchingSlowdown, intervalPerSlowdown = 2, 4 * time.Millisecond
+
 // entryPacer makes all the shards that a node leads start their entries together, twice per replication
 // time. They then share messages and syncs. A command that follows a completed one never waits.
 type entryPacer struct {
-	getUptime func() time.Duration
-	wakeLoop  func()
+	getUptime        func() time.Duration
+	wakeLoop         func()
+	getDrainSlowdown func() float64
 
 	replicationTime time.Duration // Only the Raft loop uses it.
 	dueAt           atomic.Int64  // The uptime from which the next entries may start.
 	hasTimer        atomic.Bool
 }
 
-func (p *entryPacer) getInterval() time.Duration { return min(p.replicationTime/2, maxEntryInterval) }
+func (p *entryPacer) getInterval() time.Duration {
+	drainInterval := time.Duration((p.getDrainSlowdown() - batchingSlowdown) * float64(intervalPerSlowdown))
+	return min(max(p.replicationTime/2, drainInterval), maxEntryInterval)
+}
 
 func (p *entryPacer) getDelay() time.Duration { return time.Duration(p.dueAt.Load()) - p.getUptime() }
 

@@ -118,6 +118,7 @@ func newLoop(host *Host, replayStart uint32) *loop {
 	}
 	l.shutdownNoticeTicks = map[topology.NodeID]int{}
 	l.entryPacer.getUptime, l.entryPacer.wakeLoop = host.getUptime, l.inbox.wake
+	l.entryPacer.getDrainSlowdown = host.options.Scheduler.GetDrainSlowdown
 	return l
 }
 

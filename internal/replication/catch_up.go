@@ -15,7 +15,8 @@ const (
 	// yieldingCatchUpPercent is the rate of a yielding catch-up, in percent of the rate of new dirty entries.
 	yieldingCatchUpPercent = 115
 	// drainStartTimeout is how long a catch-up yields to a drain of which nothing has arrived.
-	drainStartTimeout = 2 * time.Second
+	// A restart on shared cores takes up to 3 s.
+	drainStartTimeout = 4 * time.Second
 	// maxYieldDuration bounds what a long drain adds to the time for which the primary's changes are in one cluster only.
 	maxYieldDuration  = 30 * time.Second
 	yieldPollInterval = 20 * time.Millisecond

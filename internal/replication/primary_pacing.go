@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/scheduler"
 )
@@ -22,4 +23,12 @@ func (w *worker) admitOffers(ctx context.Context, offerCount int) error {
 		LeadershipRatio: float64(ledCount*configuration.CountNodes(w.cluster)) / float64(configuration.GetShardCount()),
 		MinRate:         configuration.Settings.MinDrainRate,
 	})
+}
+
+// maxRoundIntervalFactor bounds what a drain adds to the replication lag of the primary's own writes.
+const maxRoundIntervalFactor = 4
+
+// getRoundInterval lengthens the primary's rounds while a drain delays its users. Each round costs a commit in both clusters.
+func (w *worker) getRoundInterval() time.Duration {
+	return time.Duration(float64(roundInterval) * min(w.options.Scheduler.GetDrainSlowdown(), maxRoundIntervalFactor))
 }

@@ -66,7 +66,7 @@ func (w *worker) runOfferPipeline(ctx context.Context) {
 	for window := newBatchWindow(); w.waitForPeer(ctx) == nil; {
 		start := time.Now()
 		isCopying, err := w.runRound(ctx, window)
-		delay := roundInterval - time.Since(start)
+		delay := w.getRoundInterval() - time.Since(start)
 		switch {
 		case err != nil && ctx.Err() == nil:
 			w.LogFailure("ship offers", err)

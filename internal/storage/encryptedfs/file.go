@@ -117,7 +117,11 @@ func (f *file) writeHeader() (err error) {
 	return err
 }
 
+// Preallocate includes the header if offset is zero, so that the file system can allocate one extent for both.
 func (f *file) Preallocate(offset, length int64) error {
+	if offset == 0 {
+		return f.File.Preallocate(0, f.contentOffset+length)
+	}
 	return f.File.Preallocate(f.contentOffset+offset, length)
 }
 

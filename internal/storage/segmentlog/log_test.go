@@ -299,7 +299,7 @@ func FuzzRecovery(f *testing.F) {
 		damaged = damaged[:len(damaged)-int(truncatedLength)%len(damaged)]
 		disk := vfs.NewMem()
 		require.NoError(t, disk.MkdirAll(testDirectory, 0o700))
-		file, err := (&segmentSet{fs: disk, directory: testDirectory}).createSegment(1, slices.Concat(encryptionHeader, damaged))
+		file, err := (&segmentSet{fs: disk, directory: testDirectory}).createSegment(1, slices.Concat(encryptionHeader, damaged), func(vfs.File) {})
 		require.NoError(t, err)
 		require.NoError(t, file.Close())
 

@@ -106,13 +106,14 @@ func (s *segmentSet) setSize(id, size uint32) {
 }
 
 // createSegment returns the writable file of a new segment. The file gets its name
-// only after header is durable, so an invalid header is always corruption.
-func (s *segmentSet) createSegment(id uint32, header []byte) (vfs.File, error) {
+// only after header is durable, so an invalid header is always corruption. It calls preallocate before the first write.
+func (s *segmentSet) createSegment(id uint32, header []byte, preallocate func(vfs.File)) (vfs.File, error) {
 	temporaryPath := s.fs.PathJoin(s.directory, temporaryFileName)
 	file, err := s.fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
+	preallocate(file)
 	if _, err = file.WriteAt(header, 0); err == nil {
 		err = file.SyncData()
 	}

@@ -13,9 +13,9 @@ import (
 // mistaken for a torn write.
 const confirmationDelay = time.Second
 
-// A segment's disk space is reserved in two steps: 1/firstPreallocationDivisor of it,
-// which is all that an idle node needs, and then the rest. With more steps the file's
-// extents outgrow its inode, and every fsync writes another block (journal/segment-log.md).
+// A segment's disk space is reserved in two steps: 1/firstPreallocationDivisor of it, which is all that an idle node
+// needs, and then the rest. After a full segment it is reserved at once. An inode of ext4 holds four extents, and a write
+// into reserved space needs two of them. With more, every fsync writes another block (journal/log-extents.md).
 const firstPreallocationDivisor = 16
 
 // writer is the goroutine that performs group commits.
@@ -25,6 +25,7 @@ type writer struct {
 	file          vfs.File // The segment being written; nil before the first commit.
 	segment       uint32
 	allocatedSize int64
+	writtenSize   int64
 
 	lastCommit time.Time
 
@@ -133,12 +134,13 @@ func (w *writer) writeExtents() error {
 			}
 			extent.data, offset = extent.data[segmentHeaderSize:], segmentHeaderSize // An encrypted file cannot be overwritten.
 		}
-		w.preallocateSpace(int64(offset) + int64(len(extent.data)))
+		w.preallocateSpace(w.file, int64(offset)+int64(len(extent.data)))
 		if _, err := w.file.WriteAt(extent.data, int64(offset)); err != nil {
 			return err
 		}
 		l.operationCount.Add(1)
-		l.segments.setSize(segment, offset+uint32(len(extent.data)))
+		w.writtenSize = int64(offset) + int64(len(extent.data))
+		l.segments.setSize(segment, uint32(w.writtenSize))
 	}
 	if err := w.syncFile(); err != nil {
 		return err
@@ -154,7 +156,7 @@ func (w *writer) syncFile() error {
 	return w.file.SyncData()
 }
 
-func (w *writer) preallocateSpace(size int64) {
+func (w *writer) preallocateSpace(file vfs.File, size int64) {
 	if size <= w.allocatedSize || w.log.IsFull() { // The index needs its share of the reserve.
 		return
 	}
@@ -164,7 +166,7 @@ func (w *writer) preallocateSpace(size int64) {
 	}
 	size = max(size, step)
 	// Only an optimization: the write itself reports a lack of space.
-	_ = w.file.Preallocate(w.allocatedSize, size-w.allocatedSize)
+	_ = file.Preallocate(w.allocatedSize, size-w.allocatedSize)
 	w.allocatedSize = size
 }
 
@@ -176,8 +178,12 @@ func (w *writer) startSegment(segment uint32, header []byte) error {
 			return err
 		}
 	}
-	w.segment, w.allocatedSize = segment, 0
-	file, err := w.log.segments.createSegment(segment, header)
+	firstSize := int64(len(header))
+	if segmentSize := int64(w.log.options.SegmentSize); w.writtenSize > segmentSize-segmentSize/firstPreallocationDivisor {
+		firstSize = segmentSize
+	}
+	w.segment, w.allocatedSize, w.writtenSize = segment, 0, 0
+	file, err := w.log.segments.createSegment(segment, header, func(file vfs.File) { w.preallocateSpace(file, firstSize) })
 	w.file = file
 	return err
 }

@@ -26,6 +26,8 @@ type Index interface {
 	GetRetentionFloor() uint32
 	// GetMutationCount changes whenever a row does.
 	GetMutationCount() uint64
+	// IsBacklogMoving reports whether the node is sending or receiving a backlog.
+	IsBacklogMoving() bool
 	// VisitBodies passes the length of each body in segment to visit, until that returns false.
 	VisitBodies(ctx context.Context, segment uint32, visit func(length uint32) bool) error
 	// RelocateBodies copies the bodies of segment to the end of the log, in the scheduler class of ctx.

@@ -36,10 +36,13 @@ const (
 )
 
 func (c *Compactor) isCycleDue(floor uint32, segmentCount int) bool {
+	log := c.log.GetStatistics()
+	if c.index.IsBacklogMoving() && !log.IsThrottling && getMaxLiveShare(log) == maxLiveShareAtLowUsage {
+		return false // The lookups of a cycle cost about as much as those of the drain.
+	}
 	if segmentCount-c.minSegmentCount >= max(minGrowthSegments, segmentCount/growthDivisor) {
 		return true
 	}
-	log := c.log.GetStatistics()
 	hasChanged := floor != c.lastFloor || c.index.GetMutationCount() != c.lastMutationCount
 	elapsed := time.Since(c.lastStart)
 	if log.IsFull || log.IsThrottling {

@@ -161,6 +161,28 @@ func TestCompactionYieldsToUsersUnlessSpaceIsShort(t *testing.T) {
 	}
 }
 
+func TestCompactionWaitsForADrainUnlessSpaceIsShort(t *testing.T) {
+	for _, observeBacklog := range []func(*scheduler.Scheduler){(*scheduler.Scheduler).ObserveDrain, (*scheduler.Scheduler).ObserveShipping} {
+		for availableBytes, isExpectedToWait := range map[uint64]bool{1 << 30: true, 150_000: false, 80_000: false} {
+			synctest.Test(t, func(t *testing.T) {
+				r := newReplica(t)
+				r.disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: availableBytes, TotalBytes: 540_000})
+				r.putOneByteBodies(60, 6000)
+				r.checkpoint()
+				for end := time.Now().Add(2 * compaction.IdleCycleInterval); time.Now().Before(end); time.Sleep(time.Second) {
+					observeBacklog(r.store.options.Scheduler)
+				}
+				if count := r.store.GetStatistics().RelocatedBytes; (count == 0) != isExpectedToWait {
+					t.Errorf("with %d bytes available, %d bodies were relocated during a drain", availableBytes, count)
+				}
+				if time.Sleep(compaction.IdleCycleInterval); r.store.GetStatistics().RelocatedBytes == 0 {
+					t.Errorf("with %d bytes available, no body was relocated after the drain", availableBytes)
+				}
+			})
+		}
+	}
+}
+
 func TestSmallBodiesAreRelocatedInShortBatches(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const rowCount, syncLatency = 4000, 10 * time.Millisecond

@@ -66,6 +66,11 @@ type segmentIndex struct{ *Store }
 // GetMutationCount implements compaction.Index.
 func (s segmentIndex) GetMutationCount() uint64 { return s.counters.mutations.Load() }
 
+// IsBacklogMoving implements compaction.Index.
+func (s segmentIndex) IsBacklogMoving() bool {
+	return s.options.Scheduler.IsDraining() || s.options.Scheduler.IsShipping()
+}
+
 // VisitBodies implements compaction.Index.
 func (s segmentIndex) VisitBodies(ctx context.Context, segment uint32, visit func(length uint32) bool) error {
 	return s.walkSegment(ctx, segment, func(_ *Table, _ *writeback.Tree, rows []KeyedRow) error {

@@ -115,16 +115,17 @@ func TestGetManyStartsAllReadsBeforeItWaitsForOne(t *testing.T) {
 	})
 }
 
-func TestLookupsReadSmallBlocksAndJoinAdjacentOnes(t *testing.T) {
+func TestLookupsReadSmallCompressedBlocksAndJoinAdjacentOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const keyCount, maxBlockSize = 100, 5 << 10
+		const keyCount, maxBlockSize = 100, 3 << 10 // Half of a value is compressible.
 		store, disk := openUncachedStore(t)
 		tree, rows := store.OpenTree(1), map[string]string{}
 		var keys [][]byte
-		batch := tree.NewBatch()
+		batch, random, value := tree.NewBatch(), rand.NewChaCha8([32]byte{}), make([]byte, 500) // Options.IsReadSoon rejects an even length.
 		for number := range keyCount {
 			key := fmt.Sprintf("1-%03d", number)
-			keys, rows[key] = append(keys, []byte(key)), strings.Repeat(key, 100) // Options.IsReadSoon rejects an even length.
+			_, _ = random.Read(value[:len(value)/2])
+			keys, rows[key] = append(keys, []byte(key)), string(value)
 			batch.Set(keys[number], []byte(rows[key]))
 		}
 		require.NoError(t, errors.Join(batch.Commit(), store.Flush()))

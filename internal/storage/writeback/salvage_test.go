@@ -18,7 +18,7 @@ import (
 
 const salvageTreeCount = 8
 
-// writeSalvageSource writes trees of about three blocks each, in flushCount sstables, and returns the rows of each.
+// writeSalvageSource writes trees of 48 kB each, in flushCount sstables, and returns the rows of each.
 func writeSalvageSource(t *testing.T, flushCount int) (*vfs.MemFS, map[string]string) {
 	disk, rows := vfs.NewCrashableMem(), map[string]string{}
 	options := makeOptions(t, disk)
@@ -30,9 +30,10 @@ func writeSalvageSource(t *testing.T, flushCount int) (*vfs.MemFS, map[string]st
 		for id := range TreeID(salvageTreeCount) {
 			batch := store.OpenTree(id).NewBatch()
 			for index := range 48 / flushCount {
-				key, value := fmt.Sprint(index*(flush+1)), strings.Repeat(fmt.Sprint(flush), 1000)
-				batch.Set([]byte(key), []byte(value))
-				rows[key] = value
+				key, value := fmt.Sprint(index*(flush+1)), make([]byte, 1000)
+				_, _ = rand.NewChaCha8([32]byte{byte(flush), byte(index)}).Read(value) // Compression must not shrink the trees.
+				batch.Set([]byte(key), value)
+				rows[key] = string(value)
 			}
 			require.NoError(t, batch.Commit())
 		}

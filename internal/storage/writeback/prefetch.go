@@ -17,10 +17,10 @@ const (
 	writeAheadSize = 512
 )
 
-// prefetchSlots loads what getFromMemory reads first in each of its sources.
+// prefetchSlots loads what getFromMemory reads for a key that does not exist, as most do not.
 func (t *Tree) prefetchSlots(v *view, hash uint64) {
 	v.prefetchSlots(hash)
-	t.prefetchFlushedSlots(hash)
+	t.filter.Load().prefetchWord(hash)
 }
 
 func (v *view) prefetchSlots(hash uint64) {
@@ -30,10 +30,12 @@ func (v *view) prefetchSlots(hash uint64) {
 	}
 }
 
-// prefetchFlushedSlots loads the word of the key filter and the bucket of the row cache.
-func (t *Tree) prefetchFlushedSlots(hash uint64) {
-	word, _ := t.filter.Load().locateBits(hash)
+func (f *keyFilter) prefetchWord(hash uint64) {
+	word, _ := f.locateBits(hash)
 	cpucache.Prefetch(word)
+}
+
+func (t *Tree) prefetchCacheBucket(hash uint64) {
 	hash = t.generation.mixHash(hash)
 	cpucache.Prefetch(t.store.rowCache.getStripe(hash).getBucket(hash))
 }
@@ -43,12 +45,18 @@ func (t *Tree) prefetchRows(v *view, hashes []uint64) {
 	for _, hash := range hashes {
 		t.prefetchSlots(v, hash)
 	}
+	filter, flushed := t.filter.Load(), make([]uint64, 0, prefetchLength)
 	for _, hash := range hashes {
-		hash = t.generation.mixHash(hash)
-		t.store.rowCache.getStripe(hash).prefetchEntry(hash)
+		if filter.mayContain(hash) {
+			t.prefetchCacheBucket(hash)
+			flushed = append(flushed, t.generation.mixHash(hash))
+		}
 	}
 	for _, m := range v.memtables {
 		m.prefetchEntries(m.findKeyRecords(make([]position, 0, prefetchLength), hashes))
+	}
+	for _, hash := range flushed {
+		t.store.rowCache.getStripe(hash).prefetchEntry(hash)
 	}
 }
 

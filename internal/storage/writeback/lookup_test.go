@@ -147,6 +147,33 @@ func TestLookupsReadSmallCompressedBlocksAndJoinAdjacentOnes(t *testing.T) {
 	})
 }
 
+func TestScanOfAnUnusedFirstByteBypassesPebble(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, _ := openUncachedStore(t)
+		tree := store.OpenTree(1)
+		hasRow := func() (found, usesPebble bool) {
+			rows := require.Value(tree.NewIterator([]byte("m"), []byte("n")))
+			_, usesPebble = rows.base.(*baseCursor)
+			found = rows.First()
+			require.NoError(t, rows.Close())
+			return found, usesPebble
+		}
+		for _, key := range []string{"l\xff", "n", "m", "z"} {
+			batch := tree.NewBatch()
+			batch.Set([]byte(key), nil)
+			require.NoError(t, batch.Commit())
+			expected := key == "m" || key == "z"
+			if found, _ := hasRow(); found != expected {
+				t.Errorf("after writing %q, found = %t, expected %t", key, found, expected)
+			}
+			require.NoError(t, store.Flush())
+			if found, usesPebble := hasRow(); found != expected || usesPebble != expected {
+				t.Errorf("after flushing %q, found = %t and usesPebble = %t, expected %t", key, found, usesPebble, expected)
+			}
+		}
+	})
+}
+
 func TestLookupThatOverlapsFlushCachesNoStaleRow(t *testing.T) {
 	for _, expected := range []map[string]string{{"0": "new value"}, {}} {
 		synctest.Test(t, func(t *testing.T) {

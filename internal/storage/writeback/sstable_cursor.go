@@ -33,9 +33,12 @@ type sstableSelection struct {
 
 // selectSSTables returns the flushed rows in [lower, upper) as of the read point. It returns nil if the range
 // exceeds one directory or maxSelectedSSTables, or if a flush may have added later rows to the sstables.
+// A range without a directory has an empty selection if no sstable has a key with its first byte.
 func (p readPoint) selectSSTables(lower, upper []byte) *sstableSelection {
 	t := p.tree
-	if len(findRangeDirectory(lower, upper)) == 0 {
+	value, isFirstByte := findRangeFirstByte(lower, upper)
+	hasDirectory := len(findRangeDirectory(lower, upper)) > 0
+	if !isFirstByte && !hasDirectory {
 		return nil
 	}
 	set := t.store.sstables.startLookup()
@@ -43,6 +46,12 @@ func (p readPoint) selectSSTables(lower, upper []byte) *sstableSelection {
 		return nil
 	}
 	defer set.lookups.Done()
+	if !hasDirectory {
+		if set.mayHaveRows(firstByte{t.generation, value}) || t.view.Load() != p.view {
+			return nil
+		}
+		return &sstableSelection{tree: t}
+	}
 	lowerKey, upperKey := t.generation.appendKey(make([]byte, 0, 128), kindRow, lower), t.generation.makeKey(kindRow, upper)
 	tables := set.appendCandidates(make([]*sstableReader, 0, maxSelectedSSTables), lowerKey, upperKey)
 	if len(tables) > maxSelectedSSTables || t.view.Load() != p.view {

@@ -12,6 +12,8 @@ func (w *worker) sendPassesWithEarlyPacks(ctx context.Context, r *round, sendEar
 	final.taken, final.batches, final.correctionsSent = *r.taken.Clone(), make(chan *offerBatch, cap(r.batches)), correctionsSent
 	// The waiting batches of final fill the window of their route, and later that of the offers. The corrections must not wait for either.
 	r.packs, final.window = w.newPackedRoute(), newBatchWindow()
+	correctionsDispatched := make(chan struct{})
+	final.packedDispatch = correctionsDispatched // Plain bodies must not overtake a correction that awaits its pack.
 	finalError := make(chan error, 1)
 	r.tasks.Go(func() error {
 		defer close(final.batches)
@@ -25,6 +27,10 @@ func (w *worker) sendPassesWithEarlyPacks(ctx context.Context, r *round, sendEar
 		return err
 	}
 	close(correctionsSent)
+	r.tasks.Go(func() error {
+		defer close(correctionsDispatched)
+		return waitForDispatch(ctx, r.packedDispatch)
+	})
 	for batch := range final.batches {
 		select {
 		case r.batches <- batch:

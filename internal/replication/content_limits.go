@@ -41,8 +41,8 @@ func (w *worker) shouldPeerPack(r *request) bool {
 	switch {
 	case r.hasPlaceholder || w.Shard.GetBacklogBytes() < minPackedBacklogBytes: // A pack would give the zeros a valid checksum.
 		return false
-	case r.batch != nil: // The next round would wait for the pack too.
-		return !r.batch.isSteady
+	case r.batch != nil: // The next round would wait for the pack too, and so would the deletes whose units carry a highest version's body.
+		return !r.batch.isSteady && r.batch.pass != passRecords
 	}
 	bodySize := 0
 	for index := 1; index < len(r.payload); index++ {

@@ -1,11 +1,13 @@
 package replication
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/release"
+	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/testutil/require"
 )
 
@@ -34,6 +36,33 @@ func TestRemovalsOfManyVersionsDrainBeforeNewKeys(t *testing.T) {
 		if backlog := h.getBacklog(clusterA); backlog < newKeyCount/2 {
 			t.Errorf("the backlog is %d objects after the last correction, expected most of the %d new keys", backlog, newKeyCount)
 		}
+		h.requireConvergence()
+	})
+}
+
+// Each unit also carries the body of the upload that followed its delete marker.
+func TestDeleteMarkersBeneathUploadsWaitForNoPack(t *testing.T) {
+	runHarness(t, func(h *harness) {
+		const keyCount = 2 * minPackedBacklogBytes / maxAttachedBodySize
+		h.writeVersion = release.MaxClusterVersion
+		resumeOffers, body := h.suspendOffers(clusterA), make([]byte, maxAttachedBodySize)
+		for index := range keyCount {
+			record := &object.Record{Content: object.Content{Size: int64(len(body)), InlineCRC: object.ComputeCRC(body)}}
+			h.addDeleteMarker(strconv.Itoa(index))
+			h.applyWrite(strconv.Itoa(index), shard.Write{Operation: shard.OperationPut, Versioning: shard.VersioningEnabled, Record: record}, body)
+		}
+		h.failOver()
+		collector := &h.getWorker(clusterB).packs
+		collector.lock <- struct{}{}
+		func() {
+			defer func() { <-collector.lock }()
+			h.network.Heal()
+			resumeOffers()
+			h.waitUntil("the first pass has been answered", func() bool {
+				head, _, tail := h.getWorker(clusterA).Shard.GetDirtyRange()
+				return max(head, h.getWorker(clusterA).Shard.GetCorrectedEnd()) == tail
+			})
+		}()
 		h.requireConvergence()
 	})
 }

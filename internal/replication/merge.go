@@ -158,12 +158,14 @@ func (w *worker) prefetchRows(ctx context.Context, merge *shard.Merge) error {
 	return w.Shard.PrefetchRows(merge)
 }
 
-// proposeMerge commits batch. Only one slow merge is in the log at a time, so that users' writes wait for no more than one.
+// proposeMerge commits batch. Only one slow merge is in the log at a time, so that users' writes and a drain's acknowledgements wait for no more than one.
 func (w *worker) proposeMerge(ctx context.Context, batch *receivedBatch) (any, error) {
 	isSlow, err := w.Shard.HasManyKeyEdits(batch.merge)
 	if err != nil {
 		return nil, err
 	}
+	// An offered key edit settles the history of its key, which a standby that has just returned reads from the disk.
+	isSlow = isSlow || (!w.Shard.HoldsEpoch() && len(listEditedKeys(batch.merge)) > 0)
 	if isSlow && !batch.merge.IsPull {
 		if err := wait.AcquireSlot(ctx, w.slowMergeLock); err != nil {
 			return nil, err

@@ -184,3 +184,32 @@ func TestDiskIdlesBetweenElasticOperationsWhileUsersAreDelayed(t *testing.T) {
 		})
 	}
 }
+
+func TestWholeWriteLatencySlowsOnlyADrain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := New()
+		runWrites := func(duration, latency time.Duration, isDraining bool) float64 {
+			for range duration / testInterval {
+				if s.ObserveUserRequest(); isDraining {
+					s.ObserveDrain()
+				}
+				s.ObserveWriteLatency(latency, 1)
+				time.Sleep(testInterval)
+				s.EndInterval(NodeState{})
+			}
+			processors, _ := s.GetSlowdowns()
+			return processors
+		}
+		const baseline = minReferenceLatency
+		runWrites(10*time.Second, baseline, false)
+		expectSlowdown(t, "without a drain", runWrites(time.Second, 5*baseline, false), 1, 1)
+		expectSlowdown(t, "reported before the first offer", s.GetReportedSlowdown(), 5, 7)
+		runWrites(10*time.Second, baseline, false)
+		expectSlowdown(t, "after an hour of a drain", runWrites(time.Hour, 5*baseline, true), 6.8, 7.1)
+		expectSlowdown(t, "1 s after the delay", runWrites(time.Second, baseline, true), 3, 6)
+		expectSlowdown(t, "6 s after the delay", runWrites(5*time.Second, baseline, true), 1, 1.1)
+		expectSlowdown(t, "after 30 s of a delay from another cause", runWrites(30*time.Second, 100*baseline, true), lastingDrainSlowdown-1, lastingDrainSlowdown+1)
+		time.Sleep(userIdleTimeout)
+		expectSlowdown(t, "reported without users", s.GetReportedSlowdown(), 0, 0)
+	})
+}

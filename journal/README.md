@@ -14,6 +14,7 @@ time, so its names and figures may be out of date. The [manual](../README.md#doc
 | [disaster-recovery](disaster-recovery.md) | Forced failover and rebuild |
 | [shard-restore](shard-restore.md) | Restoring a shard that has lost its quorum |
 | [dirty-list](dirty-list.md) | Clearing unshipped changes by cursor |
+| [drain-control-loop](drain-control-loop.md) | Pacing a restart and a drain by the users' latency |
 | [sender-built-packs](sender-built-packs.md) | The route of a backlog's bodies |
 | [noisy-receivers](noisy-receivers.md) | Telling stolen processor time from a full link |
 | [fragment-grants](fragment-grants.md) | Which nodes get a drain's fragments, and when |
@@ -166,18 +167,18 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 
 | ID | Class | State | Test |
 |---|---|---|---|
+| [K-10](bug-K-10.md) | LOSS | open | `TestPurgeHistoryOfClusterVersion2DistinguishesCollidingPrefixes` (internal/shard, expected failure) |
+| [K-8](bug-K-8.md) | LOSS | open | `TestUploadBeforeTheImportOfItsKeyKeepsTheVersionsOfTheSource` (test/migration, expected failure) |
+| [operator11-04-generations](bug-operator11-04-generations.md) | LOSS | open | `TestClusterForcedOnBackupsFromBeforeManyGenerationsKeepsItsNewKeys` (test/simulation, expected failure) |
+| [outside-06-unlisted](bug-outside-06-unlisted.md) | LOSS | open | `TestComparisonFindsAKeyThatNoListingHas` (internal/importer, expected failure) |
 | [K-2-late](bug-K-2-late.md) | LOSS | open | `TestRetiredClusterSuppliesABodyThatThePrimaryLosesDuringTheRebuild` (test/simulation, expected failure) |
-| [import11-01](bug-import11-01.md) | LOSS | open | `TestComparisonFindsADeletedKeyBeforeALargeDirectory` (internal/importer), expected to fail |
-| [import11-04](bug-import11-04.md) | LOSS | open | `TestWriteOffReportsImportedVersionsThatWereLostBeneathAnUpload` (test/migration), expected to fail |
-| [space11-02](bug-space11-02.md) | LOSS | open | `TestObjectThatCannotFitEvictsNoHeldCopyOfTheStandby` (test/simulation) |
-| [K-20](bug-K-20.md) | WRONG | open | `TestHeaderEditKeepsTheTypeAndDigestOfAnUnshippedUpload` (test/simulation) |
-| [K-28](bug-K-28.md) | WRONG | open | `TestReadOfAnUnknownSubresourceIsRefused` (test/simulation) |
-| [connectors-04](bug-connectors-04.md) | WRONG | open | `TestLastNotificationAfterTwoFailoversIsTheStateOfItsKey` (test/scenario) |
-| [outside-10](bug-outside-10.md) | WRONG | open | `TestNotificationOfASelfCopyHasAGreaterSequencer` (test/scenario) |
-| [outside-11](bug-outside-11.md) | WRONG | open | `TestNotificationFilterReadsBackUnchanged` (test/scenario) |
-| [K-23](bug-K-23.md) | WRONG | open | `TestUndoAfterShardRestoreWritesNoContentOlderThanTheDeletedOne` (test/simulation, expected failure) |
-| [core11-02](bug-core11-02.md) | WRONG | open | `TestRestoredShardDatesContentAfterItsDeletedPredecessor` (test/simulation) |
-| [feed11-04](bug-feed11-04.md) | WRONG | open | `TestInventoryShowsNoGrantThatTheAccessCeilingRefuses` (test/simulation) |
+| [K-11-in-flight](bug-K-11-in-flight.md) | SECURITY | open | `TestLateBodyGetsNoAccessThatALaterUploadHasRemoved` (test/keysearch, expected failure) |
+| [K-20-type](bug-K-20-type.md) | WRONG | open | `TestHeaderEditWithoutADigestKeepsTheTypeOfAnUnshippedUpload` (test/simulation) |
+| [K-22](bug-K-22.md) | WRONG | open | `TestSelfCopyAppliesTheGrantsThatTheDrainHasJustRevoked` (test/simulation) |
+| [K-23-unshipped-upload](bug-K-23-unshipped-upload.md) | WRONG | open | `TestUndoAfterShardRestoreWritesNoContentOlderThanTheLastShippedOne` (test/simulation) |
+| [K-24](bug-K-24.md) | WRONG | open | `TestListingAgreesWithAReadAfterTheOldPrimaryHasReturned` (test/simulation) |
+| [K-25](bug-K-25.md) | WRONG | open | `TestCeilingOfAVersionThatArrivesWithAnACLEditKeepsTheGrantsOfAllStates` (test/keysearch) |
+| [recovery11-02-many-copies](bug-recovery11-02-many-copies.md) | WRONG | open | `TestUndoRevivesNoKeyWithManyHeldVersionsWhoseLastWasRemovedAfterThePeriod` (test/simulation) |
 | [limits-02](bug-limits-02.md) | CRASH | open | `TestIdleConnectionsLeaveDescriptorsForStorage` (internal/s3) |
 | [connectors-09](bug-connectors-09.md) | HANG | open | `TestRateLimitedWebhookReceivesABacklog` (test/scenario) |
 | [limits-05](bug-limits-05.md) | HANG | open, apart from the refusals | `TestFullFollowerThatCannotCatchUpRefusesNoUpload` (test/simulation), `TestImportReplacesRowsThatFillTheDisk` (internal/storage/rowstore) |
@@ -227,12 +228,15 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [record-24](bug-record-24.md) | HANG | not reproduced | none |
 | [record-25](bug-record-25.md) | HANG | not reproduced | none |
 | [record-8](bug-record-8.md) | HANG | not reproduced | none |
+| [import11-01](bug-import11-01.md) | LOSS | fixed | `TestComparisonFindsADeletedKeyBeforeALargeDirectory` (internal/importer) |
+| [import11-04](bug-import11-04.md) | LOSS | fixed | `TestWriteOffReportsImportedVersionsThatWereLostBeneathAnUpload` (test/migration), `TestVersionAboveAnImportShowsThatItsKeyWasImported` (internal/shard) |
+| [space11-02](bug-space11-02.md) | LOSS | fixed | `TestObjectThatCannotFitEvictsNoHeldCopyOfTheStandby`, `TestObjectThatCannotFitTakesNoSpaceAndShipsOnceItFits` (test/simulation) |
 | [followup11-02](bug-followup11-02.md) | LOSS | fixed | `TestPipedChangesFromNowResumeWithinTheirFirstPage` (test/scenario) |
 | [clients11-02](bug-clients11-02.md) | LOSS | fixed | `TestWriteOffImportsAgainAKeyWhoseNoncurrentVersionWasRemoved` (test/migration), `TestComparisonAccountsForEveryAbsentVersion` (internal/importer) |
 | [connectors-01](bug-connectors-01.md) | LOSS | fixed | `TestRestoredShardsKeepTheTombstonesOfAnImport` (test/migration) |
 | [connectors-05](bug-connectors-05.md) | LOSS | fixed | `TestPipedChangesResumeAfterWhatTheConsumerHasApplied` (test/scenario) |
 | [connectors-06](bug-connectors-06.md) | LOSS | fixed | `TestSourceThatMayLackWritesIsUnavailable` (internal/importer) |
-| [core11-03](bug-core11-03.md) | LOSS | fixed | `TestRestoreWithoutWriteOffKeepsRetainedCopiesOfARewrittenPack` (test/simulation) |
+| [core11-03](bug-core11-03.md) | LOSS | fixed | `TestRestoreWithoutWriteOffKeepsRetainedCopiesOfARewrittenPack`, `TestRestoreWithoutWriteOffKeepsHeldCopiesOfARewrittenPack` (test/simulation) |
 | [feed11-03](bug-feed11-03.md) | LOSS | fixed | `TestPipedInventoryResumesWithinItsFirstPage` (test/scenario) |
 | [import11-03](bug-import11-03.md) | LOSS | fixed | `TestNoTombstoneMergesAheadOfAnImportedKey` (internal/shard) |
 | [limits-08](bug-limits-08.md) | LOSS | fixed | `TestBurstOfOverwritesGetsNo507AndEvictsNoHeldCopy`, `TestLowSpaceKeepsHeldCopiesThatCannotRelieveIt` (test/simulation) |
@@ -446,6 +450,20 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [units-09](bug-units-09.md) | SECURITY | fixed | `TestReplay` (test/keysearch) |
 | [units-10](bug-units-10.md) | SECURITY | fixed | `TestReplay` (test/keysearch) |
 | [units-11](bug-units-11.md) | SECURITY | fixed | `TestReplay` (test/keysearch) |
+| [K-27](bug-K-27.md) | WRONG | fixed | `TestQuickVerifyComparesOpenUploads` (internal/admin) |
+| [console-1](bug-console-1.md) | WRONG | fixed | `TestHistoryCountsEachSampleOnceAndLeavesGapsEmpty` (internal/admin), `TestTabThatIsOpenedAfterADrainShowsItsStaleAnswers` (test/monitoring) |
+| [console-3](bug-console-3.md) | WRONG | fixed | `TestLookupShowsThePurgeThatCoversAKey` (test/simulation) |
+| [console-4](bug-console-4.md) | WRONG | fixed | `TestNotificationLagIsPartialWithoutAShardOrBeforeADrain` (internal/admin) |
+| [console-5](bug-console-5.md) | WRONG | fixed | `TestEmptyLastReportOfAPrimarySaysThatLaterWritesAreUnknown` (internal/admin) |
+| [tenants-03](bug-tenants-03.md) | WRONG | fixed | `TestLoadBalancerGetsARefusalOnlyAfterTheBody` (test/simulation) |
+| [K-20](bug-K-20.md) | WRONG | fixed | `TestHeaderEditKeepsTheTypeAndDigestOfAnUnshippedUpload` (test/simulation), `TestDigestHeadersAreRecognizedByTheWordsOfTheirNames` (internal/object) |
+| [K-28](bug-K-28.md) | WRONG | fixed | `TestReadOfAnUnknownSubresourceIsRefused` (test/simulation), `TestOperationThatIsNewerThanTheModelIsRefusedByItsSubresource` (internal/s3) |
+| [connectors-04](bug-connectors-04.md) | WRONG | fixed | `TestLastNotificationAfterTwoFailoversIsTheStateOfItsKey`, `TestQuickSwitchoversSendNoReconcileMessage` (test/scenario) |
+| [outside-10](bug-outside-10.md) | WRONG | fixed | `TestNotificationOfASelfCopyHasAGreaterSequencer` (test/scenario), `TestSequencerOfAHeaderEditLiesBetweenThoseOfTwoContents` (internal/feed/notify) |
+| [outside-11](bug-outside-11.md) | WRONG | fixed | `TestNotificationFilterReadsBackUnchanged` (test/scenario) |
+| [K-23](bug-K-23.md) | WRONG | fixed | `TestUndoAfterShardRestoreWritesNoContentOlderThanTheDeletedOne` (test/simulation) |
+| [core11-02](bug-core11-02.md) | WRONG | fixed | `TestRestoredShardDatesContentAfterItsDeletedPredecessor` (test/simulation) |
+| [feed11-04](bug-feed11-04.md) | WRONG | fixed | `TestInventoryShowsNoGrantThatTheAccessCeilingRefuses` (test/simulation) |
 | [backlog-04](bug-backlog-04.md) | WRONG | fixed | `TestRemovalsOfManyVersionsDrainBeforeNewKeys` (internal/replication) |
 | [clients11-01](bug-clients11-01.md) | WRONG | fixed | `TestFailoverDuringAnImportServesNoNoncurrentVersionOfTheSource` (test/migration) |
 | [clients11-03](bug-clients11-03.md) | WRONG | fixed | `TestUndoRestoresNoKeyThatWasDeletedBeforeItsImport` (test/migration) |
@@ -818,8 +836,7 @@ These are open, and have no test yet. The [known issues](../docs/known-issues.md
 
 | Class | IDs |
 |---|---|
-| LOSS | K-10, K-8 |
-| WRONG | K-22, K-24, K-25, K-26, K-27, tenants-03, console-1, console-3, console-4, console-5 |
+| WRONG | K-26 |
 | CRASH | K-29 |
 | HANG | K-30, K-31, K-33, K-34, K-35, K-36, connectors-08, outside-04, outside-05 |
 | PROMISE | outside-08, outside-09, review-6, K-17, K-46, tenants-01, tenants-04, console-6, console-7 |

@@ -1,0 +1,69 @@
+# One control loop for a drain
+
+## Problem
+
+In the default `bench failback` (2 x 20 nodes on 32 cores), write p99 rose from 14 ms to 700 or more during the drain. The target is 100 ms with a drain of 20 s.
+[Earlier attempts](one-machine-limits.md) had found that pacing within a process does not reach the first second, and that only the kernel's priority protects the users.
+
+## Where the time goes
+
+A script sampled each cluster's processor time, and `perf` all stacks. A temporary build logged each leader's write stages ten times a second. Each column is one run on a quiet host.
+Cells give the cores of the old primary and the new one, the idle cores, and the worst second's write p99 in ms. The generator takes 2 to 3.5 cores.
+
+| Seconds from the restart | 6ab1b468 | With this entry's changes |
+|---|---|---|
+| Before | 0, 14, 14; 19 | 0, 13, 14; 12 |
+| 0 to 2 | 16, 12, 2; 881 | 10, 13, 4; 71 |
+| 2 to 6 | 13, 15, 2; 930 | 9, 14, 4; 153 |
+| 6 to 13 | 7, 18, 5; 827 | 6, 16, 6; 103 |
+| 13 to the end | 5, 17, 7; 224 | 5, 15, 7; 101 |
+| Drain; write p99 | 18.0 s; 836 | 23.3 s; 86 |
+| Half, 90% and all objects shipped | 16, 17 and 18 s | 13, 20 and 23 s |
+
+**Before, the drain ran in phases.** The sender's windows hold a whole backlog. So it read and packed everything in seconds 2 to 6, sent fragments until second 13, and had its records merged last.
+No phase saw the users: the sender has none, and the receiver's governor followed only the apply stage, which was a tenth of a write's latency.
+
+**Users wait for processors, on two levels.** An execution trace of a receiver showed its two Go processors 94% busy: 30% in requests, 13% in applying, and 20% held by blocking system calls.
+Half of that time a thread waited in the kernel. The runtime polls the network only when it has nothing to run, so a Raft message waited 10 ms on average, three times for each write.
+
+**The limit.** Write p99 passes 100 ms when fewer than about 6 cores are idle, so 26 are usable. With no backlog, users and their replication take 20 of them, or 17 when their entries are batched as under load.
+The restart takes about 25 core-seconds, and each of 2.23 million objects about 50 µs on both clusters together. That is 137 core-seconds on 9 cores, or 15 s.
+
+## Decision
+
+| Change | Mechanism |
+|---|---|
+| A restart is confined | For 5 s, a node with a long log runs only on the last third of the machine's cores, and on at least 8. All nodes select the same cores, so the limit holds for their sum, and covers handshakes, the collector and the log's scan. Unlike a priority, an affinity needs no privilege to be undone |
+| The receiver follows the whole write latency | A fourth governor, which acts only during a drain. [Separate machines](drain-at-scale.md) also show that merges delay the replication stage and not the apply stage |
+| The sender follows the receivers | Their probes carry the slowdown. The sender spaces its reads of the dirty list by the median, and all later work follows from those reads. Its maintenance yields too |
+| Steady work is batched | At a high slowdown, users' entries are up to 10 ms apart and the primary's rounds up to 400 ms |
+
+Corrections that are behind their schedule bypass the pace, at the bounded rate that they had, and their time is taken from the other offers.
+
+## Each change by itself
+
+SWITCHES
+
+## What failed
+
+Single runs on a machine whose speed varied by a fifth, unless stated. Commit d5c17d7b was not kept; it only adds switches.
+
+| Attempt | Result |
+|---|---|
+| The sender's replays and lookups in slices, on a third of its processors | The first two seconds fell to 223 and 121 ms. Packs and flushes then took 10 to 12 cores, and p99 was 500 ms. Pacing the offers reaches those |
+| Pacing by eight times the lateness of the Raft loop's tick | 22.4 s and 313 ms. The runtime checks its timers at every switch, so they miss the wait for the network poller |
+| Four processors for each node in place of two | 3,736 ms. The baseline took 19 cores, and the generator starved |
+| Shorter kernel time slices for the primary, longer ones for the standby, or both | No difference beside 20 busy processes, switched every 4 s within one run |
+| Releasing the processor before each fsync, through the runtime's `entersyscallblock` | Switched every 0.4 s within one drain: 17.8 ms of mean latency against 17.7, for 0.7 more cores |
+| No interval between the log's syncs | In the same run, 18.1 ms against 16.5 |
+| Entries 10 ms apart (kept) | In the same run, 17.9 ms against 17.7, for 1.1 fewer cores |
+| Ending the confinement when the node has users | A pull's commit counts as a user on the standby, so it ended after a second, and p99 was 614 ms |
+| The same rate for each sending node | One node led four shards after the restart, and they ended 8 s after the others. The rate now follows the number of shards |
+| A slowdown that falls as fast as the latency | It oscillated between 4 and 7 with a period of 2 s, and a second's p99 between 110 and 240 ms |
+| A smaller first burst of the primary's catch-up | Its backlog then grew for a second, which `TestCatchUpYieldsToADrainButShrinks` forbids |
+
+A wrong guess: that the primary's catch-up would yield throughout. It gave up after 2 s without an offer, and a confined restart takes 2 to 3. It now waits for 4.
+
+## What it costs, and what stands in the way
+
+COSTS

@@ -23,6 +23,7 @@ type checkedListing struct {
 	current, previous map[string]bool // The names of pending, and of the keys before those.
 	entryCount        int
 	skipped           skippedKeySearch // For the latest page of versions. It ends before pending is returned.
+	isSkipped         map[string]bool  // The names that any skippedKeySearch has returned. ListObjectsV2 can repeat them many pages later.
 
 	token        string
 	names        []string // Of objects that have not been looked up in current.
@@ -41,7 +42,7 @@ type objectPage struct {
 }
 
 func (s *source) openCheckedListing(startAfter string) *checkedListing {
-	return &checkedListing{versions: s.openListing("", startAfter, comparisonPageLength)}
+	return &checkedListing{versions: s.openListing("", startAfter, comparisonPageLength), isSkipped: map[string]bool{}}
 }
 
 // checkListings reads the start of both listings, so that the opening refuses a source that the comparison would.
@@ -65,7 +66,7 @@ func (l *checkedListing) readKeys(ctx context.Context) (keys []sourceKey, err er
 		}
 	}
 	if len(l.skipped.listings) > 0 {
-		return l.skipped.readKeys(ctx, l.versions.partial.Name, func(name string) bool { return l.current[name] })
+		return l.skipped.readKeys(ctx, l.versions.partial.Name, func(name string) bool { return l.current[name] }, l.isSkipped)
 	} else if len(l.pending) == 0 && !l.versions.isAtEnd {
 		return nil, nil
 	}
@@ -79,7 +80,7 @@ func (l *checkedListing) readKeys(ctx context.Context) (keys []sourceKey, err er
 		return nil, fmt.Errorf("%w: its listing of versions cannot be checked without s3:ListBucket: %s", errSourceInconsistent, l.refusal.Error())
 	}
 	l.names = slices.DeleteFunc(l.names, func(name string) bool {
-		if isCovered(name) && !l.current[name] && !l.previous[name] && name != l.versions.startAfter {
+		if isCovered(name) && !l.current[name] && !l.previous[name] && !l.isSkipped[name] && name != l.versions.startAfter {
 			keys = append(keys, sourceKey{Name: name, IsUnlisted: true})
 		}
 		return isCovered(name)

@@ -38,7 +38,8 @@ type mockSource struct {
 	headers          map[string]string          // Of every response.
 	statuses         map[string]int             // Of the requests with a query parameter.
 
-	omitsUnlistedObjects bool // ListObjectsV2 applies isUnlisted too.
+	omitsUnlistedObjects bool   // ListObjectsV2 applies isUnlisted too.
+	omittedObjectPrefix  string // ListObjectsV2 omits the keys with this prefix, as SeaweedFS can after delete markers.
 }
 
 func (m *mockSource) startSource(t *testing.T) *source {
@@ -150,6 +151,9 @@ func (m *mockSource) listObjects(writer http.ResponseWriter, query url.Values) {
 	fmt.Fprint(writer, "<ListBucketResult><EncodingType>url</EncodingType>")
 	for index, entry := range m.entries {
 		if entry.key <= after || entry.isMarker || !m.isCurrent(index) || (m.omitsUnlistedObjects && m.isUnlisted(entry)) {
+			continue
+		}
+		if m.omittedObjectPrefix != "" && strings.HasPrefix(entry.key, m.omittedObjectPrefix) {
 			continue
 		}
 		fmt.Fprintf(writer, "<Contents><Key>%s</Key></Contents>", url.QueryEscape(entry.key))

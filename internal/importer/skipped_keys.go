@@ -8,22 +8,21 @@ import (
 )
 
 // SeaweedFS fills a page in the order of its directories and then sorts it, so a marker can lie above keys that no page has had.
-// ListObjectsV2 shows those that have content. The deleted ones appear only in a listing with a narrower prefix.
+// Its ListObjectsV2 has no deleted keys and can skip live ones too, so only a listing with a narrower prefix shows them all.
 
 // versionsSuffix follows a key in the name of the directory that has its versions. SeaweedFS applies a listing's prefix to that name.
 const versionsSuffix = ".versions"
 
-// skippedKeySearch finds the deleted keys that the marker of one page has passed.
+// skippedKeySearch finds the keys that the marker of one page has passed.
 type skippedKeySearch struct {
 	source   *source
 	sample   string     // A listed key with a named version, by which the source has yet to be recognized, or "".
 	listings []*listing // Those that have yet to end.
-	isFound  map[string]bool
 }
 
 // newSkippedKeySearch follows a call of list.readKeys that has returned keys. previous was the name of list.partial before it.
 func newSkippedKeySearch(list *listing, previous string, keys []sourceKey) skippedKeySearch {
-	search := skippedKeySearch{source: list.source, isFound: map[string]bool{}}
+	search := skippedKeySearch{source: list.source}
 	if index := slices.IndexFunc(keys, func(key sourceKey) bool { return key.Versions[0].ID != nullVersionID }); index >= 0 && !list.source.isOrderProbed.Load() {
 		search.sample = keys[index].Name
 	}
@@ -52,8 +51,9 @@ func (l *listing) openSkippedRanges(previous string) (listings []*listing) {
 	return listings
 }
 
-// readKeys reads one page, and returns with IsUnlisted its deleted keys below marker that isListed rejects. After a failure it can be called again.
-func (s *skippedKeySearch) readKeys(ctx context.Context, marker string, isListed func(name string) bool) (keys []sourceKey, err error) {
+// readKeys reads one page, and returns with IsUnlisted its keys below marker that isListed rejects and isFound lacks.
+// It adds them to isFound. After a failure it can be called again.
+func (s *skippedKeySearch) readKeys(ctx context.Context, marker string, isListed func(name string) bool, isFound map[string]bool) (keys []sourceKey, err error) {
 	if s.sample != "" {
 		if err := s.source.probeOrder(ctx, s.sample); err != nil {
 			return nil, err
@@ -73,9 +73,8 @@ func (s *skippedKeySearch) readKeys(ctx context.Context, marker string, isListed
 		s.listings = s.listings[1:]
 	}
 	for _, key := range listed {
-		isDeleted := slices.ContainsFunc(key.Versions, func(version sourceVersion) bool { return version.IsDeleteMarker && !version.IsNoncurrent })
-		if isDeleted && key.Name < marker && !isListed(key.Name) && !s.isFound[key.Name] {
-			s.isFound[key.Name], keys = true, append(keys, sourceKey{Name: key.Name, IsUnlisted: true})
+		if key.Name < marker && !isListed(key.Name) && !isFound[key.Name] {
+			isFound[key.Name], keys = true, append(keys, sourceKey{Name: key.Name, IsUnlisted: true})
 		}
 	}
 	return keys, nil

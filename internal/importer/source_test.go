@@ -116,6 +116,19 @@ func TestRequestedNameIsNoAliasOfAnotherKey(t *testing.T) {
 	}
 }
 
+func TestComparisonFindsEachLiveKeyOfASkippedDirectoryOnce(t *testing.T) {
+	for _, omittedPrefix := range []string{"", "albums-old/"} {
+		mock := &mockSource{
+			entries: slices.Concat(makeEntries("albums-old/", 20), makeEntries("albums/", pageLength+100)),
+			headers: map[string]string{"Server": "SeaweedFS 30GB 4.18"}, walksDirectories: true, omittedObjectPrefix: omittedPrefix,
+		}
+		s := mock.startSource(t)
+		if entries, err := readEntries(t, s, s.openCheckedListing("")); err != nil || !slices.Equal(entries, mock.entries) {
+			t.Errorf("with omittedObjectPrefix=%q the comparison has %d entries and error %v, expected %d", omittedPrefix, len(entries), err, len(mock.entries))
+		}
+	}
+}
+
 func TestComparisonFindsADeletedKeyBeforeALargeDirectory(t *testing.T) {
 	makeHistories := func(isDeleted bool, names ...string) (entries []mockEntry) {
 		for _, name := range names {

@@ -42,7 +42,7 @@ func FindCarriedState(requested *Record, registers Registers, source *Record, ow
 		state |= CarriesContentHeaders
 	}
 	isRestatedDigest := func(header Pair) bool {
-		return IsDigestHeader(header.Name) && slices.Contains(source.Headers.Values, header)
+		return IsDigestHeader(header) && slices.Contains(source.Headers.Values, header)
 	}
 	if registers.Has(HeadersRegister) && slices.ContainsFunc(headers, isRestatedDigest) {
 		state |= CarriesDigests
@@ -76,14 +76,24 @@ func IsContentHeader(name string) bool {
 	return slices.ContainsFunc(contentMetadataMarkers[:], func(marker string) bool { return strings.Contains(suffix, marker) })
 }
 
-// digestNamePattern matches a word that names a digest or its algorithm. It matches neither "hashtags" nor "shared".
-// The pattern is part of the log's format.
-var digestNamePattern = regexp.MustCompile(`sha[-_]?[1235]|crc[-_]?(32|64)|blake[23]|xxh|digest|fingerprint|(^|[^a-z])(sha|crc|etag|hash|contenthash|filehash)([^a-z]|$)`)
+// contentQualifiers are the words by which a name says that a digest is that of the object's bytes.
+const contentQualifiers = `(content|file|object|body|payload|data)`
 
-// IsDigestHeader reports whether the lower-case name is that of user metadata with a digest of the bytes, beyond those that IsContentHeader knows.
-func IsDigestHeader(name string) bool {
-	suffix, isUserMetadata := strings.CutPrefix(name, "x-amz-meta-")
-	return isUserMetadata && digestNamePattern.MatchString(suffix)
+// These patterns are part of the log's format. A false match lets an older upload cancel an acknowledged edit, so they are narrow.
+var (
+	// algorithmNamePattern matches a digest's algorithm as a whole word, so neither "natasha-1" nor "xxhdpi".
+	algorithmNamePattern = regexp.MustCompile(`(^|[^a-z])` + contentQualifiers +
+		`?(sha[-_]?(1|2|3|224|256|384|512)|crc[-_]?(32c?|64(nvme|ecma)?)|blake(2[bs]?|3)|xxh(ash)?(3|32|64|128)?|etag)(sum|hash|hex)?([^a-z0-9]|$)`)
+	// digestNamePattern matches a whole name without an algorithm, so neither "geo-hash" nor "device-fingerprint".
+	digestNamePattern = regexp.MustCompile(`^(` + contentQualifiers + `[-_]?)?(sha|crc|hash|digest|fingerprint)$`)
+	// digestValuePattern matches a value that contains 32 bits in hexadecimal or 128 bits in base64.
+	digestValuePattern = regexp.MustCompile(`[0-9a-fA-F]{8}|[0-9a-zA-Z+/]{22}`)
+)
+
+// IsDigestHeader reports whether header, whose name is in lower case, is user metadata with a digest of the bytes, beyond those that IsContentHeader knows.
+func IsDigestHeader(header Pair) bool {
+	suffix, isUserMetadata := strings.CutPrefix(header.Name, "x-amz-meta-")
+	return isUserMetadata && (algorithmNamePattern.MatchString(suffix) || (digestNamePattern.MatchString(suffix) && digestValuePattern.MatchString(header.Value)))
 }
 
 // selectComparedHeaders returns headers in order, without those in which a client's copy differs from its source unasked:

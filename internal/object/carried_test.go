@@ -45,13 +45,33 @@ func TestContentHeadersIncludeDigestsAndEnvelopes(t *testing.T) {
 	}
 }
 
+const hexDigest = "9f86d081884c7d659a2feaa0c55ad015"
+
 func TestDigestHeadersAreRecognizedByTheWordsOfTheirNames(t *testing.T) {
 	for suffix, expected := range map[string]bool{
 		"sha256": true, "content-sha-1": true, "crc32c": true, "content_hash": true, "source-etag": true, "digest": true,
 		"hashtags": false, "geohash": false, "shared": false, "imagetag": false, "caption": false,
 	} {
-		if IsDigestHeader("x-amz-meta-"+suffix) != expected {
+		if IsDigestHeader(Pair{Name: "x-amz-meta-" + suffix, Value: hexDigest}) != expected {
 			t.Errorf("IsDigestHeader is %t for the metadata %q, expected %t", !expected, suffix, expected)
+		}
+	}
+}
+
+func TestSelfCopyCarriesNoDigestInMetadataThatOnlyResemblesOne(t *testing.T) {
+	for _, test := range []struct {
+		suffix, value string
+		expected      bool
+	}{
+		{"face-natasha-1", hexDigest, false}, {"url-xxhdpi", hexDigest, false}, {"in-weekly-digest", hexDigest, false},
+		{"geo-hash", hexDigest, false}, {"hash-tags", hexDigest, false}, {"device-fingerprint", hexDigest, false},
+		{"digest", "newsletter", false}, {"hash", "yes", false},
+		{"digest", "sha-256=:n4bQgYhMfWWaL+qgxVrQFaO/TxsrC4Is0V1sFbDwCgg=:", true}, {"filehash", hexDigest, true},
+		{"contentsha256", hexDigest, true}, {"sha256sum", hexDigest, true}, {"xxhash64", hexDigest, true}, {"crc32", "1234", true},
+	} {
+		record := &Record{Headers: Headers{Values: []Pair{{Name: "x-amz-meta-" + test.suffix, Value: test.value}}}}
+		if FindCarriedState(record, HeadersRegister, record, "").Has(CarriesDigests) != test.expected {
+			t.Errorf("CarriesDigests is %t for the metadata %s=%q, expected %t", !test.expected, test.suffix, test.value, test.expected)
 		}
 	}
 }

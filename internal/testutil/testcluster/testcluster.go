@@ -15,6 +15,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/epochstore/epochstore/internal/tools/devcluster"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -32,6 +34,11 @@ var buildBinary = sync.OnceValues(func() (string, error) {
 	if err := recordSourceDependencies(); err != nil {
 		return "", err
 	}
+	lock, err := lockBuildCache()
+	if err != nil {
+		return "", err
+	}
+	defer lock.Close()
 	var diagnostics strings.Builder
 	command := exec.Command("go", "tool", "-n", "github.com/epochstore/epochstore/cmd/epochstore")
 	command.Stderr = &diagnostics
@@ -41,6 +48,23 @@ var buildBinary = sync.OnceValues(func() (string, error) {
 	}
 	return strings.TrimSpace(string(path)), nil
 })
+
+// lockBuildCache excludes the builds of other test processes until the result is closed. Two builds would
+// both write the cached executable, and it cannot be started while the later one has it open.
+func lockBuildCache() (*os.File, error) {
+	path, err := exec.Command("go", "env", "GOCACHE").Output()
+	if err != nil {
+		return nil, fmt.Errorf("find the build cache: %w", err)
+	}
+	directory, err := os.Open(strings.TrimSpace(string(path)))
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(directory.Fd()), unix.LOCK_EX); err != nil {
+		return nil, errors.Join(fmt.Errorf("lock the build cache: %w", err), directory.Close())
+	}
+	return directory, nil
+}
 
 // recordSourceDependencies lists the source directories of the command. "go test" tracks such reads,
 // and so does not reuse a cached result after the command has changed.

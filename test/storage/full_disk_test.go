@@ -3,6 +3,7 @@
 package storage
 
 import (
+	"encoding/hex"
 	"fmt"
 	"net/http"
 	"slices"
@@ -97,18 +98,26 @@ func TestDeletingAThirdFreesFullDisks(t *testing.T) {
 	}
 }
 
+// makeLargeTags returns the largest set of tags. They are random, because the index compresses its rows.
+func makeLargeTags(seed int) (*tags.Tags, error) {
+	const tagCount, keyLength, tagLength = 10, 128, 128 + 256
+	text, values := hex.EncodeToString(makeBody(seed, tagCount*tagLength/2)), map[string]string{}
+	for ; text != ""; text = text[tagLength:] {
+		values[text[:keyLength]] = text[keyLength:tagLength]
+	}
+	return tags.NewTags(values, true)
+}
+
 func TestTagEditsDoNotUseUpTheReserve(t *testing.T) {
 	const limit = 30_000
 	f := startFixture(t, 0)
 	f.RestartWithDiskCapacity(smallDiskBytes / 2)
-	values := map[string]string{}
-	for index := range 10 {
-		values[strings.Repeat(fmt.Sprint(index), 128)] = strings.Repeat("v", 256)
-	}
-	largeTags, err := tags.NewTags(values, true)
-	f.RequireNoError(err)
 	tagged := f.writeUntilRefused(limit, func(index int) error {
 		if err := f.putObject(fmt.Sprint(index), nil); err != nil {
+			return err
+		}
+		largeTags, err := makeLargeTags(index)
+		if err != nil {
 			return err
 		}
 		return f.client.PutObjectTagging(t.Context(), bucket, fmt.Sprint(index), largeTags, minio.PutObjectTaggingOptions{})

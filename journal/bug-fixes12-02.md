@@ -10,8 +10,10 @@ During an outage a client added a caption by a self-copy, and restated metadata 
 
 **Cause.** The pattern for the names of digests matched inside words, and took `hash`, `digest` and `fingerprint` beside any other word and with any value.
 
-**Fix.** An algorithm counts only as a whole word. A word that names no algorithm counts only as the whole name, or after a word such as `content`, and only with a hexadecimal or base64 value.
+**Fix.** An algorithm counts only as a whole word. A word that names no algorithm counts only as the whole name, or after a word such as `content`. `hash` and `digest` also need a hexadecimal or base64 value.
 The patterns belong to cluster version 5, which was not yet released.
+
+**What failed.** Requiring such a value of `fingerprint` too broke the test of K-20, whose fingerprints are short.
 
 **Rejected by reasoning.** Checking only the value of such names: a geohash is valid base64, and a device's fingerprint is often a real digest of something else.
 

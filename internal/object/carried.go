@@ -85,7 +85,9 @@ var (
 	algorithmNamePattern = regexp.MustCompile(`(^|[^a-z])` + contentQualifiers +
 		`?(sha[-_]?(1|2|3|224|256|384|512)|crc[-_]?(32c?|64(nvme|ecma)?)|blake(2[bs]?|3)|xxh(ash)?(3|32|64|128)?|etag)(sum|hash|hex)?([^a-z0-9]|$)`)
 	// digestNamePattern matches a whole name without an algorithm, so neither "geo-hash" nor "device-fingerprint".
-	digestNamePattern = regexp.MustCompile(`^(` + contentQualifiers + `[-_]?)?(sha|crc|hash|digest|fingerprint)$`)
+	digestNamePattern = regexp.MustCompile(`^(` + contentQualifiers + `[-_]?)?(sha|crc|fingerprint)$`)
+	// ambiguousNamePattern is like digestNamePattern for the words with other meanings, which also need digestValuePattern.
+	ambiguousNamePattern = regexp.MustCompile(`^(` + contentQualifiers + `[-_]?)?(hash|digest)$`)
 	// digestValuePattern matches a value that contains 32 bits in hexadecimal or 128 bits in base64.
 	digestValuePattern = regexp.MustCompile(`[0-9a-fA-F]{8}|[0-9a-zA-Z+/]{22}`)
 )
@@ -93,7 +95,8 @@ var (
 // IsDigestHeader reports whether header, whose name is in lower case, is user metadata with a digest of the bytes, beyond those that IsContentHeader knows.
 func IsDigestHeader(header Pair) bool {
 	suffix, isUserMetadata := strings.CutPrefix(header.Name, "x-amz-meta-")
-	return isUserMetadata && (algorithmNamePattern.MatchString(suffix) || (digestNamePattern.MatchString(suffix) && digestValuePattern.MatchString(header.Value)))
+	return isUserMetadata && (algorithmNamePattern.MatchString(suffix) || digestNamePattern.MatchString(suffix) ||
+		(ambiguousNamePattern.MatchString(suffix) && digestValuePattern.MatchString(header.Value)))
 }
 
 // selectComparedHeaders returns headers in order, without those in which a client's copy differs from its source unasked:

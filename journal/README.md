@@ -100,6 +100,8 @@ time, so its names and figures may be out of date. The [manual](../README.md#doc
 | [write-back](write-back.md) | A write-back cache in front of Pebble |
 | [row-store](row-store.md) | The first index, which that cache replaced |
 | [large-index](large-index.md) | An index of 60 million records |
+| [index-in-a-drain](index-in-a-drain.md) | The storage layer's share of a drain |
+| [log-extents](log-extents.md) | One extent for each segment of the log |
 | [index-lookups](index-lookups.md) | Lookups that bypass Pebble's iterators |
 | [cold-index](cold-index.md) | A drain into a large, cold index, and what else grows with the store |
 | [index-background-work](index-background-work.md) | Users' latency during scans, erasure and compaction |

@@ -64,6 +64,9 @@ Two causes showed only at full size. Their gain is what they had cost there, and
 | Collecting tombstones | 4.7, in the last 3 s of 18 | A returning shard started its deferral of 10 s at the restart, before it had logged the new epoch |
 | Measuring the live bytes of the log's segments | 26 on the old primary and 4 on the new one, in a drain of 45 s | A cycle looks up every body in the log. On the old primary it began after 30 s, probably with the first checkpoint. It still runs when space is short |
 
+**The prefetches of cache lines were removed afterwards.** They needed assembly, and the system is written in Go. They are commits ed7183a8 and 3376eb69, and part of 2af41eb6.
+By the rows above they had saved about 1.2 of a scaled run's 14 core-seconds in this layer. The tables of this entry include them.
+
 ## A large index
 
 Side by side, in µs of CPU time for each change or record. T9 itself was not run.
@@ -104,7 +107,6 @@ The first touch of memory took 37 core-seconds of the full-size profile, in the 
 ## Tests
 
 The trees of `writeSalvageSource` now have incompressible values. With runs of one character, three compressed trees shared the page that `TestDamagedBlockCostsOnlyItsTrees` makes unreadable. Its assertion is unchanged.
-A prefetch changes no result, so no test fails without one.
 
 These changes altered the schedule of `TestBodiesOfAbandonedPacksShipInOrder`, which then failed. It also failed without them, under one of five schedules: the final pass's plain bodies could overtake corrections that awaited a pack.
 They now wait, and it passes under eight.

@@ -1,7 +1,5 @@
 package writeback
 
-import "github.com/epochstore/epochstore/internal/base/cpucache"
-
 const (
 	chunkOffsetBits = 16
 	chunkSize       = 1 << chunkOffsetBits
@@ -37,7 +35,6 @@ func (a *arena) allocate(size int) ([]byte, position) {
 	}
 	offset := len(a.chunks[len(a.chunks)-1]) - len(a.free)
 	allocated := a.free[:0:size]
-	cpucache.PrefetchBytes(a.free[min(max(size, writeAheadSize), len(a.free)):], min(size, writeAheadSize))
 	a.free = a.free[size:]
 	return allocated, position(len(a.chunks)<<chunkOffsetBits + offset)
 }

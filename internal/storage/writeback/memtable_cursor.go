@@ -21,7 +21,6 @@ type memtableCursor struct {
 	keyRecords chunkList
 	keys       []position
 	remaining  []position
-	readCount  int // Since the last seek.
 }
 
 // appendCursors appends cursors that together read m as of limit.
@@ -47,15 +46,12 @@ func appendCommittedCursors(cursors []cursor, memtables []*memtable) []cursor {
 
 func (c *memtableCursor) seek(key []byte) (entry, bool) {
 	index, _ := slices.BinarySearchFunc(c.keys, key, func(p position, key []byte) int { return bytes.Compare(c.keyRecords.getKey(p), key) })
-	c.remaining, c.readCount = c.keys[index:], 0
+	c.remaining = c.keys[index:]
 	return c.next()
 }
 
 func (c *memtableCursor) next() (next entry, found bool) {
 	for ; !found && len(c.remaining) > 0; c.remaining = c.remaining[1:] {
-		if c.readCount++; c.readCount%prefetchLength == 0 { // Most iterators read fewer keys.
-			c.memtable.prefetchEntries(c.remaining[:min(prefetchLength, len(c.remaining))])
-		}
 		next, found = c.memtable.getEntry(c.remaining[0], c.limit)
 	}
 	return next, found

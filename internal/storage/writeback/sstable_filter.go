@@ -3,12 +3,10 @@ package writeback
 import (
 	"encoding/binary"
 	"math/bits"
-
-	"github.com/epochstore/epochstore/internal/base/cpucache"
 )
 
 // Pebble's Bloom filter is an array of lines, followed by the number of probes (1 byte) and of lines (4).
-// All bits of a key are in one line. Pebble's own reader hashes the key again for every sstable, and cannot prefetch the line.
+// All bits of a key are in one line. Pebble's own reader hashes the key again for every sstable.
 const (
 	filterLineSize    = 64
 	filterTrailerSize = 5
@@ -51,12 +49,6 @@ func makeFilterHash(key []byte) filterHash {
 
 func (f *sstableFilter) getLine(hash filterHash) *[filterLineSize]byte {
 	return (*[filterLineSize]byte)(f.lines[uint32(hash)%f.lineCount*filterLineSize:])
-}
-
-func (f *sstableFilter) prefetchLine(hash filterHash) {
-	if f.lineCount > 0 {
-		cpucache.PrefetchBytes(f.getLine(hash)[:], filterLineSize)
-	}
 }
 
 func (f *sstableFilter) mayContain(hash filterHash) bool {

@@ -59,15 +59,12 @@ func (s *Store) visitFlushed(pending []keyLookup, visit func(keyLookup, entry)) 
 }
 
 // locateBlocks visits the keys that no further sstable may have. It returns the others, and those of one sstable are in the order of its blocks.
-// It probes one run for all keys before the next, so that the run's filter stays in the processor's cache. For few keys it probes several runs together.
+// It probes one run for all keys before the next, so that the run's filter stays in the processor's cache.
 func (s *sstableSet) locateBlocks(pending []keyLookup, visit func(keyLookup, entry)) ([]keyLookup, error) {
 	locatedCount := 0 // The located keys move to the start of pending.
-	for firstRun := 0; firstRun < len(s.runs) && locatedCount < len(pending); {
-		start, endRun := locatedCount, min(firstRun+max(1, prefetchLength/(len(pending)-locatedCount)), len(s.runs))
+	for endRun := 1; endRun <= len(s.runs) && locatedCount < len(pending); endRun++ {
+		start := locatedCount
 		for index := start; index < len(pending); index++ {
-			if (index-start)%prefetchLength == 0 {
-				s.prefetchFilters(pending[index:min(index+prefetchLength, len(pending))], firstRun, endRun)
-			}
 			isLocated, err := s.probeRuns(&pending[index], endRun, (*sstableReader).loadBlockIndex)
 			if err != nil {
 				return nil, err
@@ -86,7 +83,6 @@ func (s *sstableSet) locateBlocks(pending []keyLookup, visit func(keyLookup, ent
 			}
 			return cmp.Compare(a.block.handle.Offset, b.block.handle.Offset)
 		})
-		firstRun = endRun
 	}
 	for _, lookup := range pending[locatedCount:] {
 		visit(lookup, entry{isDeletion: true})
@@ -102,15 +98,6 @@ func (s *sstableSet) findTable(runIndex int, key []byte) *sstableReader {
 	}
 	// An upper bound can be exclusive, and then equals the next sstable's lower bound.
 	return &run[sort.Search(len(run)-1, func(index int) bool { return bytes.Compare(run[index+1].smallest, key) > 0 })]
-}
-
-// prefetchFilters overlaps the cache misses of probing the runs in [firstRun, endRun).
-func (s *sstableSet) prefetchFilters(lookups []keyLookup, firstRun, endRun int) {
-	for runIndex := firstRun; runIndex < endRun && s.runs[runIndex][0].filter.lineCount > 0; runIndex++ {
-		for index := range lookups {
-			s.findTable(runIndex, lookups[index].key).filter.prefetchLine(lookups[index].hash)
-		}
-	}
 }
 
 // probeRuns advances lookup to the first run below endRun that may have its key, and sets its block. It reports
@@ -164,7 +151,6 @@ func (s *Store) startRead(key []byte) {
 	if set := s.sstables.startLookup(); set != nil {
 		defer set.lookups.Done()
 		lookups := [...]keyLookup{{key: key, hash: makeFilterHash(key)}}
-		set.prefetchFilters(lookups[:], 0, len(set.runs))
 		getLoadedBlockIndex := func(table *sstableReader) (*blockIndex, error) { return table.blockIndex.Load(), nil }
 		if _, _ = set.probeRuns(&lookups[0], len(set.runs), getLoadedBlockIndex); lookups[0].block.table != nil {
 			lookups[0].block.getSpan().startRead()

@@ -22,4 +22,4 @@ Dropping a refused copy at once would discard its progress whenever a node's rep
 
 On real processes, one run each: `drain undo` restored all 200 photos beside the object of 320 MiB, and in the case of limits-07. Beside three oversized objects, every other upload had shipped at the next check, 5 s later.
 
-**Limit.** An object that fits only without the held copies still evicts them, as live data should. Objects of up to 4 MiB are not examined, because the log may have room for them.
+**Limit.** An object that fits only without the held copies still evicts them, as live data should. Objects of up to 4 MiB are not examined, because the log may have room for them. A multipart object is [fixes12-01](bug-fixes12-01.md).

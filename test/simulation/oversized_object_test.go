@@ -1,31 +1,42 @@
 package simulation
 
 import (
+	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/base/wait"
+	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/testutil/knownbug"
 	"github.com/epochstore/epochstore/internal/testutil/require"
+	"github.com/epochstore/epochstore/internal/tools/s3client"
 	"github.com/epochstore/epochstore/internal/topology"
 )
+
+// limitStandbyCapacity makes each pack disk of cluster b report that it is full once it stores capacityBytes of fragments.
+func (f *erasureFixture) limitStandbyCapacity(capacityBytes uint64) {
+	ctx := f.t.Context()
+	for _, m := range f.listMachines(topology.ClusterB) {
+		m.logAvailableBytes.Store(diskBytes / 2)
+		m.limitFragmentBytes(2 * capacityBytes)
+		go func() {
+			for wait.Sleep(ctx, 100*time.Millisecond) == nil {
+				m.setAvailableBytes(map[bool]uint64{false: diskBytes / 2, true: packReserveBytes}[m.measureFragmentBytes() >= capacityBytes])
+			}
+		}()
+	}
+}
 
 // The standby has room for a fifth of the object, and its held copies take 8 KiB.
 func TestObjectThatCannotFitEvictsNoHeldCopyOfTheStandby(t *testing.T) {
 	runErasureTest(t, func(f *erasureFixture) {
 		const capacityBytes = 4 * object.ChunkSize
-		keys, ctx := strings.Split("abcdefgh", ""), f.t.Context()
+		keys := strings.Split("abcdefgh", "")
 		f.holdCopies(keys)
-		for _, m := range f.listMachines(topology.ClusterB) {
-			m.logAvailableBytes.Store(diskBytes / 2)
-			m.limitFragmentBytes(2 * capacityBytes)
-			go func() {
-				for wait.Sleep(ctx, 100*time.Millisecond) == nil {
-					m.setAvailableBytes(map[bool]uint64{false: diskBytes / 2, true: packReserveBytes}[m.measureFragmentBytes() >= capacityBytes])
-				}
-			}()
-		}
+		f.limitStandbyCapacity(capacityBytes)
 		f.putObject("oversized", 5*capacityBytes)
 		time.Sleep(80 * time.Second)
 		if count := f.countHeldCopies(topology.ClusterB); count != int64(len(keys)) {
@@ -55,5 +66,27 @@ func TestObjectThatCannotFitTakesNoSpaceAndShipsOnceItFits(t *testing.T) {
 			m.setAvailableBytes(packReserveBytes + 2*objectSize)
 		}
 		require.NoError(f.t, f.waitForStatus(checkPrimaryHasShipped))
+	})
+}
+
+// The parts fill the standby's disks while the upload is open, when the size of its object is unknown.
+func TestMultipartUploadThatCannotFitEvictsNoHeldCopyOfTheStandby(t *testing.T) {
+	runErasureTest(t, func(f *erasureFixture) {
+		const partCount = 4
+		keys := strings.Split("abcdefgh", "")
+		f.holdCopies(keys)
+		f.limitStandbyCapacity(4 * object.ChunkSize)
+		response := s3client.Response{Body: f.sendRequest(topology.ClusterA, s3client.Request{Method: http.MethodPost, Key: "oversized", Query: "uploads="})}
+		for index := range partCount {
+			query := fmt.Sprintf("partNumber=%d&uploadId=%s", index+1, response.FindElement("UploadId"))
+			f.sendRequest(topology.ClusterA, s3client.Request{Method: http.MethodPut, Key: "oversized", Query: query, Body: make([]byte, gateway.MinPartSize)})
+			time.Sleep(5 * time.Second)
+		}
+		time.Sleep(40 * time.Second)
+		var violation error
+		if count := f.countHeldCopies(topology.ClusterB); count != int64(len(keys)) {
+			violation = fmt.Errorf("the standby holds %d copies, expected %d", count, len(keys))
+		}
+		knownbug.ExpectFailure(f.t, "fixes12-01", violation)
 	})
 }

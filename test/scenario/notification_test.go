@@ -34,14 +34,16 @@ const targetToken = "a-token-of-the-target"
 
 // eventLog collects the messages of one target as "EVENT KEY".
 type eventLog struct {
-	mutex  sync.Mutex
-	events []string
+	mutex   sync.Mutex
+	events  []string
+	reasons []string // Of each element of events. Only a notice has one.
 }
 
 // addMessage parses data with the types of another S3 implementation.
 func (l *eventLog) addMessage(t *testing.T, data []byte) {
 	var message struct {
 		Event   string
+		Reason  string
 		Records []notification.Event
 	}
 	if err := json.Unmarshal(data, &message); err != nil {
@@ -50,9 +52,10 @@ func (l *eventLog) addMessage(t *testing.T, data []byte) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if message.Event != "" {
-		l.events = append(l.events, message.Event)
+		l.events, l.reasons = append(l.events, message.Event), append(l.reasons, message.Reason)
 	}
 	for _, record := range message.Records {
+		l.reasons = append(l.reasons, "")
 		if l.events = append(l.events, record.EventName+" "+record.S3.Object.Key); record.S3.Bucket.Name != "photos" || record.S3.Object.Sequencer == "" {
 			t.Errorf("record %+v lacks its bucket or its sequencer", record)
 		}

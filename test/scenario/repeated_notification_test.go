@@ -14,11 +14,16 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-// listKeyEvents returns the events of key and the Reconcile messages in the order of their arrival.
-func (l *eventLog) listKeyEvents(key string) []string {
+// listKeyEvents returns the events of key and the Reconcile messages about repeated events, in the order of their arrival.
+func (l *eventLog) listKeyEvents(key string) (events []string) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return slices.DeleteFunc(slices.Clone(l.events), func(event string) bool { return !strings.HasSuffix(event, " "+key) && event != "epochstore:Reconcile" })
+	for index, event := range l.events {
+		if strings.HasSuffix(event, " "+key) || (event == "epochstore:Reconcile" && strings.Contains(l.reasons[index], "repeated outdated events of shard 0,")) {
+			events = append(events, event)
+		}
+	}
+	return events
 }
 
 // waitUntilDelivered uploads markerKey to primary, and waits for its event, which follows all earlier ones.
@@ -71,7 +76,7 @@ func TestLastNotificationAfterTwoFailoversIsTheStateOfItsKey(t *testing.T) {
 	f.WaitUntilDrained()
 	f.waitUntilDelivered(topology.ClusterA, "2026/last")
 	if events := f.log.listKeyEvents(key); events[len(events)-1] == "ObjectCreated:Put "+key {
-		t.Errorf("the deleted object has the events %q, expected its delete or a Reconcile message last", events)
+		t.Errorf("the deleted object has the events %q, expected its delete or a Reconcile message about repeated events last", events)
 	}
 }
 

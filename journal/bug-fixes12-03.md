@@ -15,4 +15,4 @@ That listing is incomplete too once a page has met delete markers: it lacked 1,0
 
 The original case passes on real processes with SeaweedFS 4.18: no key is missing. A bucket of 4,849 keys with colliding names, which had lost 248, is complete too, with one line for each key.
 
-**Limit.** That of import11-01 applies to these keys too: behind a proxy that replaces `Server`, the search starts at the first page with a named version.
+**Limit.** [import11-01-proxy](bug-import11-01-proxy.md) applies to these keys too: behind a proxy that replaces `Server`, the search starts at the first page with a named version.

@@ -20,4 +20,4 @@ The search runs if the `Server` header names SeaweedFS, or if the prefix `KEY.ve
 
 The original case passes on real processes with SeaweedFS 4.18.
 
-**Limit.** Behind a proxy that replaces `Server`, nothing identifies SeaweedFS before a page has had a named version.
+**Limit.** Behind a proxy that replaces `Server`, nothing identifies SeaweedFS before a page has had a named version. That is [import11-01-proxy](bug-import11-01-proxy.md).

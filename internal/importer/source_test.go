@@ -129,6 +129,20 @@ func TestComparisonFindsEachLiveKeyOfASkippedDirectoryOnce(t *testing.T) {
 	}
 }
 
+// The source has no Server header, and its pages have only null versions.
+func TestComparisonFindsADeletedKeyOfAnUnrecognizedSource(t *testing.T) {
+	history := []mockEntry{{"albums.zip", "v2", 2, true}, {"albums.zip", "v1", 1, false}}
+	mock := &mockSource{entries: slices.Concat(history, makeEntries("albums/", pageLength+100)), walksDirectories: true}
+	s := mock.startSource(t)
+	entries, err := readEntries(t, s, s.openCheckedListing(""))
+	require.NoError(t, err)
+	var violation error
+	if !slices.Equal(entries, mock.entries) {
+		violation = fmt.Errorf("the comparison has %d entries and no error, expected %d", len(entries), len(mock.entries))
+	}
+	knownbug.ExpectFailure(t, "import11-01-proxy", violation)
+}
+
 func TestComparisonFindsADeletedKeyBeforeALargeDirectory(t *testing.T) {
 	makeHistories := func(isDeleted bool, names ...string) (entries []mockEntry) {
 		for _, name := range names {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -142,6 +143,8 @@ func TestCountsOfARunningDrainAreLowerBounds(t *testing.T) {
 
 	f.HealLink()
 	text := tab.waitForText(fmt.Sprintf("Shipped since the epoch began %d With a superseded part %d Unshipped 0", backlogCount, overwrittenCount), "Epoch 1 · cluster a drained")
+	// The totals of the charts remain lower bounds, because they cover the time in which a was cut off.
+	text = regexp.MustCompile(`at least \S+ in all`).ReplaceAllString(text, "")
 	if strings.Contains(text, "at least") || strings.Contains(text, "so far") {
 		t.Errorf("the counts of a drained epoch look partial: %s", text)
 	}

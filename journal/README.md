@@ -169,6 +169,8 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 
 | ID | Class | State | Test |
 |---|---|---|---|
+| [fixes12-01](bug-fixes12-01.md) | LOSS | open | `TestMultipartUploadThatCannotFitEvictsNoHeldCopyOfTheStandby` (test/simulation), expected to fail |
+| [import11-01-proxy](bug-import11-01-proxy.md) | LOSS | open | `TestComparisonFindsADeletedKeyOfAnUnrecognizedSource` (internal/importer), expected to fail |
 | [K-10](bug-K-10.md) | LOSS | open | `TestPurgeHistoryOfClusterVersion2DistinguishesCollidingPrefixes` (internal/shard, expected failure) |
 | [K-8](bug-K-8.md) | LOSS | open | `TestUploadBeforeTheImportOfItsKeyKeepsTheVersionsOfTheSource` (test/migration, expected failure) |
 | [operator11-04-generations](bug-operator11-04-generations.md) | LOSS | open | `TestClusterForcedOnBackupsFromBeforeManyGenerationsKeepsItsNewKeys` (test/simulation, expected failure) |
@@ -230,6 +232,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [record-24](bug-record-24.md) | HANG | not reproduced | none |
 | [record-25](bug-record-25.md) | HANG | not reproduced | none |
 | [record-8](bug-record-8.md) | HANG | not reproduced | none |
+| [fixes12-03](bug-fixes12-03.md) | LOSS | fixed | `TestComparisonFindsEachLiveKeyOfASkippedDirectoryOnce` (internal/importer) |
 | [import11-01](bug-import11-01.md) | LOSS | fixed | `TestComparisonFindsADeletedKeyBeforeALargeDirectory` (internal/importer) |
 | [import11-04](bug-import11-04.md) | LOSS | fixed | `TestWriteOffReportsImportedVersionsThatWereLostBeneathAnUpload` (test/migration), `TestVersionAboveAnImportShowsThatItsKeyWasImported` (internal/shard) |
 | [space11-02](bug-space11-02.md) | LOSS | fixed | `TestObjectThatCannotFitEvictsNoHeldCopyOfTheStandby`, `TestObjectThatCannotFitTakesNoSpaceAndShipsOnceItFits` (test/simulation) |
@@ -452,6 +455,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [units-09](bug-units-09.md) | SECURITY | fixed | `TestReplay` (test/keysearch) |
 | [units-10](bug-units-10.md) | SECURITY | fixed | `TestReplay` (test/keysearch) |
 | [units-11](bug-units-11.md) | SECURITY | fixed | `TestReplay` (test/keysearch) |
+| [fixes12-02](bug-fixes12-02.md) | WRONG | fixed | `TestSelfCopyCarriesNoDigestInMetadataThatOnlyResemblesOne` (internal/object) |
 | [K-27](bug-K-27.md) | WRONG | fixed | `TestQuickVerifyComparesOpenUploads` (internal/admin) |
 | [console-1](bug-console-1.md) | WRONG | fixed | `TestHistoryCountsEachSampleOnceAndLeavesGapsEmpty` (internal/admin), `TestTabThatIsOpenedAfterADrainShowsItsStaleAnswers` (test/monitoring) |
 | [console-3](bug-console-3.md) | WRONG | fixed | `TestLookupShowsThePurgeThatCoversAKey` (test/simulation) |

@@ -8,3 +8,4 @@ One machine shows neither the network's limit nor noisy neighbors.
 2. What does each change gain there, and do the changes made for one machine harm separate machines?
 3. Is the drain of real sizes on a capped link no slower?
 4. At full scale, do replicas that are not neighbors shorten the last tenth?
+5. With spare receivers, which a slice lacks, what limits the bulk and the tail? 2 x 15 machines are the fewest that have them.

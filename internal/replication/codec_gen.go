@@ -301,12 +301,13 @@ func (z largeBodyRoute) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *probeReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.LedShards)))
 	for za0001 := range z.LedShards {
 		o = msgp.AppendUint32(o, uint32(z.LedShards[za0001]))
 	}
+	o = msgp.AppendFloat64(o, z.Slowdown)
 	return
 }
 
@@ -344,6 +345,14 @@ func (z *probeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Slowdown, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Slowdown")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -358,7 +367,7 @@ func (z *probeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *probeReply) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.LedShards) * (msgp.Uint32Size))
+	s = 1 + msgp.ArrayHeaderSize + (len(z.LedShards) * (msgp.Uint32Size)) + msgp.Float64Size
 	return
 }
 

@@ -95,6 +95,7 @@ func (s *Service) runPeerMonitor() {
 			s.connectToPeers(configuration)
 		}
 		if s.mayPull(configuration) {
+			s.options.Scheduler.SetLeadershipRatio(s.computeLeadershipRatio(configuration))
 			s.sendProbes(configuration)
 		} else {
 			s.peers.forgetPeers()
@@ -141,6 +142,7 @@ func (s *Service) handleProbeReply(node topology.NodeID, payload []byte) {
 		s.options.Logger.Error("discarding a probe reply", "from", node, "error", err)
 		return
 	}
+	s.options.Scheduler.ObserveMedianSlowdown(reply.Slowdown)
 	for _, id := range s.peers.recordReply(node, reply) {
 		s.options.Router.RecordLeader(id, node)
 	}
@@ -154,7 +156,7 @@ func (s *Service) serveProbe(call *transport.Request) {
 		return
 	}
 	s.options.Scheduler.ObservePrimarySlowdown(call.From, query.Slowdown)
-	var reply probeReply
+	reply := probeReply{Slowdown: s.options.Scheduler.GetPrimarySlowdown()}
 	for _, group := range s.options.Host.ListGroups() {
 		if group.GetID().IsControl() || !group.GetStatus().IsLeader {
 			continue

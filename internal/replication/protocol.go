@@ -97,6 +97,7 @@ const (
 // probeReply lists the shards for which a node accepts pulls.
 type probeReply struct {
 	LedShards []topology.ShardID
+	Slowdown  float64 // The result of scheduler.Scheduler.GetPrimarySlowdown.
 }
 
 // chunkQuery asks which chunks of some blobs the receiver already stores.

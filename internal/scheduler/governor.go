@@ -110,7 +110,7 @@ func (s *Scheduler) ObserveSyncLatency(latency time.Duration) {
 
 // GetSlowdowns returns the factors by which elastic work on the processors and on the disks runs below its full speed.
 func (s *Scheduler) GetSlowdowns() (processors, disks float64) {
-	processors = max(s.applyGovernor.getSlowdown(), s.GetDrainSlowdown())
+	processors = max(s.applyGovernor.getSlowdown(), s.getMergeSlowdown())
 	disks = max(s.writeGovernor.getSlowdown(), s.syncGovernor.getSlowdown())
 	if s.isFlushBehind.Load() {
 		processors = maxSlowdown

@@ -39,8 +39,8 @@ func (p *offerPacer) initialize() {
 	p.begin = func(started *operation) time.Duration { return started.cost }
 }
 
-// getPrimarySlowdown returns the median of the recent reports, so that one slow receiver has no effect. It is zero without any.
-func (s *Scheduler) getPrimarySlowdown() float64 {
+// GetPrimarySlowdown returns the median of the recent reports, so that one slow receiver has no effect. It is zero without any.
+func (s *Scheduler) GetPrimarySlowdown() float64 {
 	p := &s.offers
 	p.reportMutex.Lock()
 	defer p.reportMutex.Unlock()
@@ -87,7 +87,7 @@ type OfferBatch struct {
 func (s *Scheduler) AdmitOffers(ctx context.Context, batch OfferBatch) error {
 	p, class := &s.offers, GetClass(ctx)
 	processorCount := maxElasticShare * float64(runtime.GOMAXPROCS(0)) * max(batch.LeadershipRatio, 1)
-	offerInterval := min(time.Duration(float64(offerCost)*s.getPrimarySlowdown()/processorCount), time.Second/time.Duration(max(batch.MinRate, 1)))
+	offerInterval := min(time.Duration(float64(offerCost)*s.GetPrimarySlowdown()/processorCount), time.Second/time.Duration(max(batch.MinRate, 1)))
 	interval := time.Duration(batch.OfferCount) * offerInterval
 	p.mutex.Lock()
 	if class == ClassUrgent && time.Until(p.nextStart) < maxElasticPause {

@@ -19,7 +19,7 @@ const (
 // what leaves a processor free when a user's request arrives. A slice costs more while something else takes the processors.
 func (s *Scheduler) getElasticProcessorCount() float64 {
 	slowdown, _ := s.GetSlowdowns()
-	return maxElasticShare * float64(runtime.GOMAXPROCS(0)) / max(slowdown, s.getPrimarySlowdown())
+	return maxElasticShare * float64(runtime.GOMAXPROCS(0)) / max(slowdown, s.GetPrimarySlowdown())
 }
 
 // RunSlice runs work, which should compute for about SliceDuration, at the priority of the class of ctx.
@@ -32,7 +32,7 @@ func (s *Scheduler) RunSlice(ctx context.Context, work func() error) error {
 	if class == ClassUser {
 		return work()
 	}
-	if s.mustYield(class) || (class == ClassMaintenance && s.getPrimarySlowdown() > 0) {
+	if s.mustYield(class) || (class == ClassMaintenance && s.GetPrimarySlowdown() > 0) {
 		if err := s.processors.waitForStart(ctx, &operation{}); err != nil {
 			return err
 		}

@@ -30,7 +30,8 @@ const drainIdleTimeout = 3 * time.Second
 type Scheduler struct {
 	// applyGovernor slows the elastic work of the processors. The other two slow that of the disks, and so its transfers.
 	applyGovernor, writeGovernor, syncGovernor governor
-	drainGovernor                              governor // It slows the processors' work too, but only during a drain.
+	drainGovernor                              governor      // It slows the processors' work too, but only during a drain.
+	medianSlowdown, leadershipRatio            atomic.Uint64 // The bits of float64 values. See getMergeSlowdown.
 	isFlushBehind                              atomic.Bool
 
 	network     *network

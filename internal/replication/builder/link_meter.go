@@ -36,6 +36,10 @@ const (
 	// Bodies also wait while a window grows, or shrinks for a stalled node. Only a full link has a queue, of half a round trip, which
 	// delays every piece. So a piece is unqueued if the shortest of the last filteredRoundTripCount round trips is within unqueuedFactor times the shortest of all.
 	unqueuedFactor, filteredRoundTripCount = 1.25, 4
+	// On a short link, busy processors delay a piece by more than that. So the filter covers at least minFilterDuration, and a delay
+	// of unqueuedSlack never counts. That is the time of a piece at ampleRate, and so the shortest queue that the smallest window leaves on a scarce link.
+	minFilterDuration = 100 * time.Millisecond
+	unqueuedSlack     = 1500 * time.Microsecond
 	// A busy link is ample if this share of a period's pieces is unqueued. Plain bodies leave even a full link idle at times, so they need more.
 	minUnqueuedShare, minUnqueuedPlainShare = 0.25, 0.9
 	// A period with fewer than minPieceCount round trips is extended, up to maxPeriod. It never shows a busy link to be ample.
@@ -134,14 +138,14 @@ func (m *LinkMeter) observeRoundTrip(roundTrip time.Duration) {
 	defer m.mutex.Unlock()
 	m.advanceLocked() // Records may use the link for long without any body.
 	m.shortestRoundTrip = min(cmp.Or(m.shortestRoundTrip, roundTrip), roundTrip)
-	m.roundTrips = append(m.roundTrips, m.recentMinimum.AddSample(roundTrip, filteredRoundTripCount*m.shortestRoundTrip))
+	m.roundTrips = append(m.roundTrips, m.recentMinimum.AddSample(roundTrip, max(filteredRoundTripCount*m.shortestRoundTrip, minFilterDuration)))
 }
 
 func (m *LinkMeter) hasUnqueuedPiecesLocked() bool {
 	unqueuedCount := 0
 	later := m.roundTrips[len(m.roundTrips)/2:] // The earlier ones may precede the growth of the window.
 	for _, roundTrip := range later {
-		if float64(roundTrip) <= unqueuedFactor*float64(m.shortestRoundTrip) {
+		if float64(roundTrip) <= unqueuedFactor*float64(m.shortestRoundTrip) || roundTrip <= m.shortestRoundTrip+unqueuedSlack {
 			unqueuedCount++
 		}
 	}

@@ -25,3 +25,30 @@ func TestFastLinkBecomesScarceOnlyIfItStaysSlow(t *testing.T) {
 		}
 	})
 }
+
+func TestBusyProcessorsOnAShortLinkAreNoScarceLink(t *testing.T) {
+	const shortest = 200 * time.Microsecond
+	for _, test := range []struct {
+		name        string
+		lowestDelay time.Duration // Of one piece in eight. The others wait 10 ms.
+		expected    LinkState
+	}{{"busy processors", time.Millisecond, LinkAmple}, {"a queue", 3 * time.Millisecond, LinkScarce}} {
+		synctest.Test(t, func(t *testing.T) {
+			var meter LinkMeter
+			meter.observeRoundTrip(shortest)
+			for index := range 400 {
+				delay := 10 * time.Millisecond
+				if index%8 == 0 {
+					delay = test.lowestDelay
+				}
+				meter.recordChange(0, 1, 0)
+				time.Sleep(delay)
+				meter.recordChange(0, -1, 64<<10)
+				meter.observeRoundTrip(shortest + delay)
+			}
+			if state := meter.GetState(); state != test.expected {
+				t.Errorf("with %s the state is %d, expected %d", test.name, state, test.expected)
+			}
+		})
+	}
+}

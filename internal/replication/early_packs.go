@@ -11,7 +11,7 @@ func (w *worker) sendPassesWithEarlyPacks(ctx context.Context, r *round, sendEar
 	final := *r
 	final.taken, final.batches, final.correctionsSent = *r.taken.Clone(), make(chan *offerBatch, cap(r.batches)), correctionsSent
 	// The waiting batches of final fill the window of their route, and later that of the offers. The corrections must not wait for either.
-	r.packs, final.window = w.newPackedRoute(), newBatchWindow()
+	r.packs, final.window = w.newPackedRoute(correctionFillTimeouts), newBatchWindow()
 	correctionsDispatched := make(chan struct{})
 	final.packedDispatch = correctionsDispatched // Plain bodies must not overtake a correction that awaits its pack.
 	finalError := make(chan error, 1)

@@ -93,8 +93,11 @@ func (w *worker) startBatch(ctx context.Context, r *round, batch *offerBatch, re
 			})
 			return nil
 		}
-	} else if err := waitForDispatch(ctx, r.packedDispatch); err != nil {
-		return err
+	} else {
+		r.packs.Flush()
+		if err := waitForDispatch(ctx, r.packedDispatch); err != nil {
+			return err
+		}
 	}
 	if err := acquireSlots(); err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -25,14 +26,21 @@ const (
 	maxPackedBytes = 16 * builder.PackSize
 )
 
+// A round flushes its last pack, so its others wait for batches that the primary's users have spaced. Each pack costs ten files and twenty syncs.
+var (
+	contentFillTimeouts    = builder.FillTimeouts{MaxAge: maxPackAge, Idle: 25 * time.Millisecond}
+	correctionFillTimeouts = builder.FillTimeouts{MaxAge: maxPackAge, Idle: maxPackAge}
+	offerFillTimeouts      = builder.FillTimeouts{MaxAge: 4 * maxPackAge, Idle: maxPackAge}
+)
+
 // packedRoute is the state of the packed route for one pipeline.
 type packedRoute struct {
 	*builder.Collector
 	byteWindow *semaphore.Weighted // The bodies that are in a pack, and whose records have no answer yet.
 }
 
-func (w *worker) newPackedRoute() packedRoute {
-	return packedRoute{w.builder.NewCollector(w.ID, packPeer{w}), semaphore.NewWeighted(maxPackedBytes)}
+func (w *worker) newPackedRoute(timeouts builder.FillTimeouts) packedRoute {
+	return packedRoute{w.builder.NewCollector(w.ID, packPeer{w}, timeouts), semaphore.NewWeighted(maxPackedBytes)}
 }
 
 // mayBuildPacks reports whether route may take bodies now. The cluster without users does the work.

@@ -87,7 +87,7 @@ func (s *Service) newWorker(leader *maintenance.Leader) *worker {
 		pins:             newPinnedVersions(),
 		progress:         newProgressMeter(),
 	}
-	w.offerPacks, w.contentPacks = w.newPackedRoute(), w.newPackedRoute()
+	w.offerPacks, w.contentPacks = w.newPackedRoute(offerFillTimeouts), w.newPackedRoute(contentFillTimeouts)
 	for index := range w.unitReadLocks {
 		w.unitReadLocks[index] = make(chan struct{}, 1)
 	}

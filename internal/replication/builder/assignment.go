@@ -60,7 +60,7 @@ func (r *packRace) reservePack(ctx context.Context) (Reservation, error) {
 
 // shipPack builds and commits the pack once it is sealed, and returns result.Extents. The reservation overlaps with the filling.
 func (r *packRace) shipPack(ctx context.Context) ([]pack.Extent, error) {
-	dueAt := time.Now().Add(maxPackAge)
+	dueAt := time.Now().Add(r.timeouts.MaxAge)
 	reservation, err := r.reservePack(ctx)
 	if err != nil {
 		r.waitUntilSealed(r.shared, time.Time{})

@@ -17,10 +17,7 @@ import (
 const (
 	// maxPackBodyCount bounds the records that wait for one pack.
 	maxPackBodyCount = 8192
-	// A pack that is not full is built maxPackAge after its first body. If no other pack is on its way,
-	// whose end would bring further bodies, it is built once none has arrived for idleTimeout.
-	maxPackAge  = 500 * time.Millisecond
-	idleTimeout = 25 * time.Millisecond
+	pollInterval     = 25 * time.Millisecond
 	// retryDelay is how long a collector is unavailable after a pack has failed.
 	retryDelay = 2 * time.Second
 	// The bodies of maxFallbackCount failed packs fill the plain route's window.
@@ -28,6 +25,10 @@ const (
 	// releaseTimeout bounds the attempts to release a pack. The peer does so itself after packwriter.HoldTimeout.
 	releaseTimeout, releaseInterval = time.Minute, 500 * time.Millisecond
 )
+
+// FillTimeouts says when a pack that is not full is built: MaxAge after its first body. If no other pack
+// is on its way, whose end would bring further bodies, it is built once none has arrived for Idle.
+type FillTimeouts struct{ MaxAge, Idle time.Duration }
 
 // Peer is the leader of the same shard in the other cluster.
 type Peer interface {
@@ -41,9 +42,10 @@ type Peer interface {
 
 // Collector gathers the bodies of many requests in packs of one shard. It is safe for concurrent use.
 type Collector struct {
-	service *Service
-	shard   topology.ShardID
-	peer    Peer
+	service  *Service
+	shard    topology.ShardID
+	peer     Peer
+	timeouts FillTimeouts
 
 	mutex       sync.Mutex
 	filling     *sharedPack
@@ -69,8 +71,8 @@ func (p *sharedPack) isFull() bool {
 }
 
 // NewCollector returns a collector for a shard that the node leads.
-func (s *Service) NewCollector(id topology.ShardID, peer Peer) *Collector {
-	return &Collector{service: s, shard: id, peer: peer}
+func (s *Service) NewCollector(id topology.ShardID, peer Peer, timeouts FillTimeouts) *Collector {
+	return &Collector{service: s, shard: id, peer: peer, timeouts: timeouts}
 }
 
 // IsAvailable reports false for a while after a pack has failed.
@@ -179,7 +181,7 @@ func (c *Collector) runPack(ctx context.Context, shared *sharedPack) {
 // waitForFallback waits until the plain route can take the bodies of a failed pack. From retryAt on, it reports false
 // once packs can be built again. A short failure would otherwise move a whole window of packs to the slower route.
 func (c *Collector) waitForFallback(ctx context.Context, shared *sharedPack, retryAt time.Time) bool {
-	for !c.isNextFallback(shared) && wait.Sleep(ctx, idleTimeout) == nil {
+	for !c.isNextFallback(shared) && wait.Sleep(ctx, pollInterval) == nil {
 		if time.Until(retryAt) <= 0 && c.IsAvailable() && c.service.meter.GetState() != LinkScarce {
 			return false
 		}
@@ -211,11 +213,11 @@ func (c *Collector) isNextFallback(shared *sharedPack) bool {
 func (c *Collector) waitUntilSealed(shared *sharedPack, dueAt time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for c.filling == shared && time.Until(dueAt) > 0 && (len(c.sealedPacks) > 0 || time.Since(shared.addedAt) < idleTimeout) {
+	for c.filling == shared && time.Until(dueAt) > 0 && (len(c.sealedPacks) > 0 || time.Since(shared.addedAt) < c.timeouts.Idle) {
 		c.mutex.Unlock()
 		select {
 		case <-shared.sealed:
-		case <-time.After(idleTimeout):
+		case <-time.After(pollInterval):
 		}
 		c.mutex.Lock()
 	}

@@ -10,3 +10,4 @@ One machine shows neither the network's limit nor noisy neighbors.
 4. At full scale, do replicas that are not neighbors shorten the last tenth?
 5. With spare receivers, which a slice lacks, what limits the bulk and the tail? 2 x 15 machines are the fewest that have them.
 6. Does a limit on the slowdown of single leaders remove the tail that the control loop adds, and what does it cost users? That needs 2 x 15 machines too.
+7. Does that limit matter among 40 leaders? Two checked runs at full scale, with and without it.

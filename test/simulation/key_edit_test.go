@@ -232,6 +232,7 @@ func TestEditsOfAVersionedKeyShareTheirBacklogEntries(t *testing.T) {
 		require.NoError(f.t, f.waitForStatus(chaos.CheckDrained))
 		f.cutRoutes(isBetweenClusters)
 		require.Value(f.operator.Failover(f.t.Context(), topology.ClusterB))
+		time.Sleep(20 * time.Second) // Until its heartbeat has failed, b may claim the entries so far for a round, and later edits cannot share those.
 		for range 20 {
 			f.putWithACL(topology.ClusterB, s3client.Request{Key: "photo", Query: "acl="}, "private")
 		}

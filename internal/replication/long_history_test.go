@@ -69,3 +69,25 @@ func TestDeferredEntryOfARedundantEditAwaitsItsSuccessor(t *testing.T) {
 		h.requireConvergence()
 	})
 }
+
+func TestStandbyHasOneMergeOfKeyEditsInItsLog(t *testing.T) {
+	runHarness(t, func(h *harness) {
+		h.indexLifetimes()
+		h.uploadPublicVersion("key")
+		h.requireConvergence()
+		h.cutLink()
+		h.uploadVersion("other")
+		h.failOver()
+		h.revokeCurrentVersion("key")
+		lock := h.getWorker(clusterA).slowMergeLock
+		lock <- struct{}{} // Another such merge is in the log.
+		h.network.Heal()
+		h.waitUntil("the backlog of a has shipped", func() bool { return h.getBacklog(clusterA) == 0 })
+		time.Sleep(time.Second)
+		if h.getBacklog(clusterB) == 0 {
+			t.Error("the key edit has merged while slowMergeLock was held, expected it to wait")
+		}
+		<-lock
+		h.requireConvergence()
+	})
+}

@@ -43,7 +43,7 @@ func TestRemovalsOfManyVersionsDrainBeforeNewKeys(t *testing.T) {
 // Each unit also carries the body of the upload that followed its delete marker.
 func TestDeleteMarkersBeneathUploadsWaitForNoPack(t *testing.T) {
 	runHarness(t, func(h *harness) {
-		const keyCount = 2 * minPackedBacklogBytes / maxAttachedBodySize
+		const keyCount = maxSteadyRoundLength/2 + 1 // Their bodies exceed minPackedBacklogBytes.
 		h.writeVersion = release.MaxClusterVersion
 		resumeOffers, body := h.suspendOffers(clusterA), make([]byte, maxAttachedBodySize)
 		for index := range keyCount {
@@ -58,10 +58,11 @@ func TestDeleteMarkersBeneathUploadsWaitForNoPack(t *testing.T) {
 			defer func() { <-collector.lock }()
 			h.network.Heal()
 			resumeOffers()
-			h.waitUntil("the first pass has been answered", func() bool {
-				head, _, tail := h.getWorker(clusterA).Shard.GetDirtyRange()
-				return max(head, h.getWorker(clusterA).Shard.GetCorrectedEnd()) == tail
-			})
+			time.Sleep(correctionSchedule)
+			sender := h.getWorker(clusterA).Shard
+			if _, _, tail := sender.GetDirtyRange(); sender.GetCorrectedEnd() != tail {
+				t.Errorf("the first pass has been answered below position %d while the peer cannot write a pack, expected %d", sender.GetCorrectedEnd(), tail)
+			}
 		}()
 		h.requireConvergence()
 	})

@@ -165,7 +165,7 @@ func (w *worker) proposeMerge(ctx context.Context, batch *receivedBatch) (any, e
 		return nil, err
 	}
 	// An offered key edit settles the history of its key, which a standby that has just returned reads from the disk.
-	isSlow = isSlow || (!w.Shard.HoldsEpoch() && len(listEditedKeys(batch.merge)) > 0)
+	isSlow = isSlow || (w.options.GetConfiguration().GetPrimary() != w.cluster && len(listEditedKeys(batch.merge)) > 0)
 	if isSlow && !batch.merge.IsPull {
 		if err := wait.AcquireSlot(ctx, w.slowMergeLock); err != nil {
 			return nil, err

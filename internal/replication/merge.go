@@ -136,7 +136,7 @@ func (w *worker) commitOffers(ctx context.Context, received *header, merge *shar
 			defer release()
 		}
 	}
-	result, err := w.proposeRows(ctx, batch)
+	result, err := w.proposeMerge(ctx, batch)
 	if err != nil {
 		return nil, err
 	}

@@ -35,10 +35,6 @@ func (tx *transaction) countBody(extent pack.Extent, change int64) error {
 	if extent.IsEmpty() {
 		return nil
 	}
-	if tx.capture != nil {
-		tx.capture.recordBodyCount(extent, change)
-		return nil
-	}
 	usage, err := tx.openPackUsage(extent.Pack)
 	if err != nil || usage == nil {
 		return err

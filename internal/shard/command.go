@@ -89,8 +89,6 @@ const (
 
 	kindReleaseFeedEntries commandKind = 115
 
-	kindMergeRows commandKind = 130
-
 	kindMergeDateBound commandKind = 150
 )
 
@@ -149,7 +147,6 @@ func (*ReleaseHeld) getKind() commandKind           { return kindReleaseHeld }
 
 var commandConstructors = [...]func() Command{
 	kindWrite:                 func() Command { return new(Write) },
-	kindMergeRows:             func() Command { return new(MergeRows) },
 	kindStageChunk:            func() Command { return new(StageChunk) },
 	kindSetFeed:               func() Command { return new(SetFeed) },
 	kindAdvanceFeeds:          func() Command { return new(AdvanceFeeds) },

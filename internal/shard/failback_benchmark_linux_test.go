@@ -205,8 +205,6 @@ func (s *testSite) shipPass(peer *testSite, shardIndex int, filter DirtyFilter, 
 	reader := sender.NewDirtyReader(head, claimed, hasChangedContent)
 	defer reader.Close()
 	reader.Filter, reader.nextLength = filter, minReadAheadLength
-	applyPrepared := func() {}
-	defer func() { applyPrepared() }()
 	for reader.GetPosition() < claimed {
 		var objects []DirtyObject
 		var encoded []byte
@@ -217,47 +215,16 @@ func (s *testSite) shipPass(peer *testSite, shardIndex int, filter DirtyFilter, 
 		var merge Merge
 		var command *Merge
 		var bodyCount int
-		var prepared *PreparedMerge
 		s.measureStage(label+"-evaluate", &cost.evaluateTime, func() {
 			require.Value(merge.UnmarshalMsg(encoded))
-			if label == "drain" {
-				merge.ReceivedAt, merge.HoldEpoch = 1<<40, receiver.GetEpoch()-1
-				require.NoError(s.b, receiver.PrefetchRows(&merge))
-				bodyCount = countBodies(&merge)
-				prepared = require.Value(receiver.PrepareMerge(&merge, make([]byte, bodyCount)))
-				return
-			}
 			command, bodyCount = peer.evaluateMerge(receiver, &merge)
 		})
-		if prepared != nil { // The batch is applied after the next one has been prepared.
-			applyPrepared()
-			applyPrepared = func() {
-				s.measureStage(label+"-apply", &cost.applyTime, func() {
-					remaining, _ := prepared.SelectRemaining(&merge, peer.runCommand(receiver, &prepared.Command, bodyCount))
-					if cost.deferredCount += len(remaining.Offers); len(remaining.Offers) > 0 {
-						peer.runCommand(receiver, remaining, countBodies(remaining))
-					}
-				})
-			}
-			cost.recordCount, cost.offerCount = cost.recordCount+len(objects), cost.offerCount+len(merge.Offers)
-			onBatch(objects)
-			continue
-		}
 		s.measureStage(label+"-apply", &cost.applyTime, func() {
 			cost.deferredCount += len(slices.DeleteFunc(peer.runCommand(receiver, command, bodyCount).([]Outcome), Outcome.IsSettled))
 		})
 		cost.recordCount, cost.offerCount = cost.recordCount+len(objects), cost.offerCount+len(merge.Offers)
 		onBatch(objects)
 	}
-}
-
-func countBodies(merge *Merge) (count int) {
-	for index := range merge.Offers {
-		if merge.Offers[index].HasBody {
-			count++
-		}
-	}
-	return count
 }
 
 func hasChangedContent(entry *DirtyEntry, record *object.Record) bool {

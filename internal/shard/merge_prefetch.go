@@ -67,9 +67,6 @@ func (s *Shard) SetHints(merge *Merge) (err error) {
 
 // loadRows loads the records of the offers into memory: from Hints where those are current, and otherwise with concurrent reads.
 func (m *Merge) loadRows(tx *transaction) error {
-	if tx.capture != nil {
-		return nil
-	}
 	return tx.batch.LoadRows(m.makeRowKeys(), m.Hints)
 }
 

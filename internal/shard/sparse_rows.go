@@ -116,10 +116,6 @@ func (tx *transaction) countSparseRow(rowKey []byte, willExist bool) {
 	if !isSparse {
 		return
 	}
-	if tx.capture != nil {
-		tx.sparseRows.Store(nil)
-		return
-	}
 	_, exists, err := tx.batch.Get(rowKey) // After an error, a count that is too high only costs lookups.
 	switch {
 	case willExist && (!exists || err != nil):

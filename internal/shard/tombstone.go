@@ -21,10 +21,6 @@ type tombstoneEntry struct {
 }
 
 func (tx *transaction) scheduleCollection(key object.Key, version object.Version) error {
-	if tx.capture != nil {
-		tx.capture.recordCollection(key, version)
-		return nil
-	}
 	return tx.enqueueEntry(&tx.state.Tombstones, &tx.buffers.tombstonePage, &tombstoneEntry{Key: key, Version: version})
 }
 

@@ -29,8 +29,7 @@ type transaction struct {
 	hold            holdRule               // Of the current command.
 	changedSessions []topology.NodeID
 	packs           packCounters
-	capture         *rowCapture // Nil outside PrepareMerge.
-	mergeTime       int64       // Merge.ReceivedAt of the current Merge; zero for other commands.
+	mergeTime       int64 // Merge.ReceivedAt of the current Merge; zero for other commands.
 }
 
 // buffers are reused from one command to the next, because a batch copies what it is given.

@@ -16,7 +16,6 @@ type Batch struct {
 	readBuffer []byte
 	lists      bodyListWriter
 	hasWrites  bool
-	observe    WriteObserver // Nil unless this is a scratch batch.
 	err        error
 
 	// lostBodies holds the arguments of MarkBodyLost, each with the key of the last row that was set to it, or nil.
@@ -65,10 +64,6 @@ func (b *Batch) NewIterator(lower, upper []byte) (Iterator, error) {
 func (b *Batch) Set(key, value []byte, body Body) {
 	var header [1 + packedReferenceSize]byte
 	b.rows.Set(key, appendRowHeader(header[:0], body), value)
-	if b.observe != nil {
-		b.observe(key, value, body, false)
-		return
-	}
 	b.listBody(key, body)
 	b.hasWrites = true
 	if _, isLost := b.lostBodies[body]; isLost {
@@ -87,9 +82,6 @@ func (b *Batch) MarkBodyLost(body Body) {
 
 // Delete removes the row at key, if any.
 func (b *Batch) Delete(key []byte) {
-	if b.observe != nil {
-		b.observe(key, nil, Body{}, true)
-	}
 	b.rows.Delete(key)
 	b.hasWrites = true
 }

@@ -42,11 +42,24 @@ Corrections that are behind their schedule bypass the pace, at the bounded rate 
 
 ## Each change by itself
 
-SWITCHES
+A build of 20e60bc2 with switches, without the final check, on a machine that ran nothing else. The variants alternated. It predates the [compression of level 0](index-in-a-drain.md) and the [full packs](drain-at-scale.md).
+The host delayed the first round's processors by up to 74 s a run, and the others' by at most 4.
+
+| Variant | Drain, s | Write p99, ms | Deletes durable, s | Old primary up, s |
+|---|---|---|---|---|
+| All changes | 38.0, 23.0, 26.7 | 1,065, 238, 188 | 13.2, 7.2, 8.5 | 3.6, 3.1, 4.2 |
+| Without the confinement | 31.3, 24.2, 28.1 | 758, 729, 326 | 8.7, 7.7, 6.9 | 2.1, 1.7, 1.6 |
+| Without the sender's pacing | 32.6, 21.5, 21.1 | 393, 406, 498 | 10.4, 9.2, 8.9 | 4.0, 3.2, 2.9 |
+| Without the batching of entries and rounds | 26.9, 31.3, 28.6 | 241, 113, 152 | 8.6, 7.1, 9.2 | 2.7, 3.6, 4.7 |
+| Only the confinement | 16.5, 18.6, 15.5 | 655, 1,663, 586 | 8.8, 8.1, 8.5 | 4.0, 2.6, 3.2 |
+| All, with a gain of 2.5 in place of 1.5 | 34.9, 35.2, 28.0 | 299, 1,753, 283 | 9.6, 8.2, 8.5 | 3.1, 4.1, 2.1 |
+
+In the two quiet rounds, the confinement and the sender's pacing each lower the p99 by a factor of 1.7 to 3. The receiver's governor alone lowers it from 586 and 1,663 to 498 and 406.
+The batching shortens the drain by 8 and 2 s, and shows no gain in latency. The higher gain only lengthens the drain.
 
 ## What failed
 
-Single runs on a machine whose speed varied by a fifth, unless stated. Commit d5c17d7b was not kept; it only adds switches.
+Single runs on a machine whose speed varied by a fifth, unless stated.
 
 | Attempt | Result |
 |---|---|
@@ -66,4 +79,13 @@ A wrong guess: that the primary's catch-up would yield throughout. It gave up af
 
 ## What it costs, and what stands in the way
 
-COSTS
+[The manual](../docs/performance.md#failback-with-2-x-20-nodes) has the alternating runs against 5a4f9e05. The default protects the users first: without the loop, the same code drains in 15.5 to 18.6 s.
+`settings --min-drain-rate` buys that speed back. On shared cores the old primary also serves about a second later, pulls wait for it meanwhile, and deletes are durable 1 to 2 s later.
+
+**A p99 under 100 ms together with a drain of 20 s is not reached.** These stand in the way, largest first:
+
+1. **The disk's token bucket.** It is empty after 9 to 10 GB. In the quiet runs with all changes, most seconds had a p99 of 40 to 110 ms until second 17. Then a mean sync took 30 to 90 ms instead of 6, the p99 rose to 200 to 400 ms, and the governor nearly stopped the drain.
+   Users and their replication alone write 220 to 370 MB/s, because each of 4,000 syncs a second writes whole pages and an inode. So a slower drain writes more in all: 10 GB in 16 s, and 12 GB in 23. Latency gives no warning before the bucket is empty.
+2. **The steady load leaves 6 to 9 cores,** and a host that is a fifth slower leaves half of that. No function of a request takes a twentieth of the machine.
+3. **The first four seconds move almost no object.** They go to the restart and to the primary's catch-up, whose first burst is half of its backlog.
+4. **The load generator stalls** for 0.1 to 0.25 s about once in a run, while the nodes' own latency is normal. Its TCP echo shows the same delay, and its garbage collector is the likely cause. One such stall can hold 1% of a drain's requests.

@@ -48,6 +48,7 @@ time, so its names and figures may be out of date. The [manual](../README.md#doc
 
 | Entry | Subject |
 |---|---|
+| [drain-at-scale](drain-at-scale.md) | The first seconds, the bulk and the tail of a drain on separate machines |
 | [where-the-time-goes](where-the-time-goes.md) | The phases of a failback on separate machines, beside the hardware's limit |
 | [scheduler](scheduler.md) | One scheduler for all background work |
 | [untuned-loads](untuned-loads.md) | Credits that cover a disk's writeback, and pieces on the link |
@@ -128,6 +129,7 @@ time, so its names and figures may be out of date. The [manual](../README.md#doc
 | [listing-over-tombstones](listing-over-tombstones.md) | Listing over millions of tombstones |
 | [versioning](versioning.md) | Object versions as independent records |
 | [version-summaries](version-summaries.md) | Finding a key's current version with a point lookup |
+| [versioned-merges](versioned-merges.md) | Where a versioned drain's time goes, and log entries that carry their rows |
 | [versioned-drain](versioned-drain.md) | Draining the hot keys of a versioned bucket |
 | [key-edit-index](key-edit-index.md) | Merging the units of edited keys |
 | [versioned-cold-drain](versioned-cold-drain.md) | Versioned and cold drains on separate machines |
@@ -184,6 +186,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [K-25](bug-K-25.md) | WRONG | open | `TestCeilingOfAVersionThatArrivesWithAnACLEditKeepsTheGrantsOfAllStates` (test/keysearch) |
 | [recovery11-02-many-copies](bug-recovery11-02-many-copies.md) | WRONG | open | `TestUndoRevivesNoKeyWithManyHeldVersionsWhoseLastWasRemovedAfterThePeriod` (test/simulation) |
 | [limits-02](bug-limits-02.md) | CRASH | open | `TestIdleConnectionsLeaveDescriptorsForStorage` (internal/s3) |
+| [drain12-01](bug-drain12-01.md) | HANG | open | none yet |
 | [connectors-09](bug-connectors-09.md) | HANG | open | `TestRateLimitedWebhookReceivesABacklog` (test/scenario) |
 | [limits-05](bug-limits-05.md) | HANG | open, apart from the refusals | `TestFullFollowerThatCannotCatchUpRefusesNoUpload` (test/simulation), `TestImportReplacesRowsThatFillTheDisk` (internal/storage/rowstore) |
 | [ci-22](bug-ci-22.md) | HANG | open | `TestControlLeaderIsElectedIfThePrimaryFailsJustAfterAVoterReturns` (test/simulation) |

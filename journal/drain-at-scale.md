@@ -117,4 +117,4 @@ Only the last run was within the latency gates. **The default is not that end:**
 2. **12 s by default.** The control loop holds the bulk at 27,000 objects a second and node. Without it the same machines took 10.9 s, with a p99 of 116 ms in place of 75.
 3. **Changes of leader during a drain.** Two shards whose receiving leader moved in the fourth second ended 3 s after the median one. A failed offer ends its round, which discards up to 128 MiB of built packs. Offering again at the new leader was not built.
 4. **A noisy leader slows its followers' grants,** because it reports its own long round trips as theirs. Two followers with a leader that lost 41% of its time had disk slowdowns of 22 and 32.
-5. **Versions.** One slice took 36.9 and 23.9 s with these changes, and 34.5 s with 5a4f9e05. The first run had a write p99 of 758 ms against 181, a stale window of 6.3 s, and a mean apply stage of 88 to 153 ms in its fourth and seventh second. The cause was not examined.
+5. **Versions.** One slice took 36.9 and 23.9 s with these changes, and 34.5 s with 5a4f9e05. The first run had a write p99 of 758 ms against 181, a stale window of 6.3 s, and a mean apply stage of 88 to 153 ms in its fourth and seventh second. The second had 69 ms and 0.5 s, from a baseline of 14 ms. The cause was not examined.

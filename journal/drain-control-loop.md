@@ -80,9 +80,10 @@ A wrong guess: that the primary's catch-up would yield throughout. It gave up af
 ## What it costs, and what stands in the way
 
 [The manual](../docs/performance.md#failback-with-2-x-20-nodes) has the alternating runs against 5a4f9e05. The default protects the users first: without the loop, the same code drains in 15.5 to 18.6 s.
-`settings --min-drain-rate` buys that speed back. On shared cores the old primary also serves about a second later, pulls wait for it meanwhile, and deletes are durable 1 to 2 s later.
+`settings --min-drain-rate` buys that speed back. On shared cores the old primary also serves one to two seconds later, pulls wait for it meanwhile, and deletes are durable 1 to 2 s later.
 
-**A p99 under 100 ms together with a drain of 20 s is not reached.** These stand in the way, largest first:
+**The final code drains in 19.4 to 19.7 s, and its write p99 is under 100 ms in only one run of three:** 161, 80 and 126 ms. Reads that pull during the restart keep the read p99 at 250 to 275 ms.
+The measurements below are from the build with switches. These stand in the way, largest first:
 
 1. **The disk's token bucket.** It is empty after 9 to 10 GB. In the quiet runs with all changes, most seconds had a p99 of 40 to 110 ms until second 17. Then a mean sync took 30 to 90 ms instead of 6, the p99 rose to 200 to 400 ms, and the governor nearly stopped the drain.
    Users and their replication alone write 220 to 370 MB/s, because each of 4,000 syncs a second writes whole pages and an inode. So a slower drain writes more in all: 10 GB in 16 s, and 12 GB in 23. Latency gives no warning before the bucket is empty.

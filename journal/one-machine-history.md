@@ -114,3 +114,66 @@ saturated the machine. `go test ./internal/shard -run '^$' -bench PendingPrefixe
 | Median page of 100 keys, likewise | 3.1 to 3.6 ms; 5.2 ms directly after the purges, then 2.0 to 2.3 ms |
 | 64 concurrent `max-keys=1` listings over 2 million tombstones, standby down | 0.72 s the first time, then 9 to 15 ms |
 | Another bucket's listing at the same time | 0.30 s the first time, then 3 to 4 ms |
+
+## Commit 8653a32 against earlier builds
+
+The runs alternated, with the final check and no violation.
+
+### Failback with 2 x 20 nodes
+
+```sh
+epochstore bench failback --json
+```
+
+The backlog is 4 million changes to 2.23 million objects, with bodies of 1 KiB. Users send 30,000 writes and 10,000 reads a second. No request failed.
+
+**The goal is 15 s with a write p99 under 100 ms, and both are missed.** The drain is faster than that of release 1.2.0, but users wait longer during it.
+
+| | 8653a32 | 1.2.0 (e19a6ed) |
+|---|---|---|
+| Drain, s | 17.5, 15.6, 18.5 | 25.7, 24.4, 22.2 |
+| Deletes and ACL changes durable, s | 6.2, 5.7, 5.9 | At the drain's end |
+| Stale window, s | 1.1, 1.4, 6.2 | 1.5, 1.5, 1.3 |
+| Write p99 before | 15, 14, 13 | 18, 21, 20 |
+| Write p50 during | 717, 848, 659 | 373, 582, 129 |
+| Write p99 during | 1,434, 1,401, 1,294 | 856, 1,008, 778 |
+| Read p99 during | 1,303, 1,294, 1,180 | 831, 975, 774 |
+| Server CPU per write before, µs | 480, 467, 465 | 658, 648, 676 |
+| Largest node's memory, MB | 690, 689, 704 | 558, 563, 537 |
+
+In the run with a stale window of 6.2 s, six reads were stale after an incomplete [pull](../docs/guarantees.md#pulls).
+
+#### Against the first working version
+
+```sh
+epochstore bench failback --backlog 1000000 --json
+```
+
+Commit 22c0b26 drains at a fixed rate and has no pulls, so its reads can be stale for the whole drain. No request failed.
+
+| | 8653a32 | 22c0b26 |
+|---|---|---|
+| Drain, s | 8.0, 6.1, 7.1 | 9.9, 9.9, 9.8 |
+| Deletes and ACL changes durable, s | 3.5, 3.1, 3.7 | At the drain's end |
+| Write p99 before | 26, 23, 48 | 32, 24, 40 |
+| Write p99 during | 1,524, 1,188, 909 | 338, 383, 590 |
+
+### Failback with 2 x 3 nodes
+
+```sh
+epochstore bench failback --nodes 3 --backlog 1200000 --rate 4500 --body-size 4096 --link-delay 40ms --json
+```
+
+**The goal is 9 s within the latency gates, and both are missed.** The shared disk limits this drain, and the runs show no difference in its duration. No request failed.
+
+| | 8653a32 | 1.2.0 (e19a6ed) |
+|---|---|---|
+| Drain, s | 17.2, 14.9, 9.2 | 17.4, 11.7, 15.4 |
+| Deletes and ACL changes durable, s | 1.8, 1.7, 1.6 | At the drain's end |
+| Stale window, s | 0.5, 0.5, 0.4 | 0.5, 0.6, 0.5 |
+| Write p99 before | 6, 6, 6 | 16, 6, 6 |
+| Write p99 during | 152, 145, 63 | 141, 187, 200 |
+| Read p99 during | 55, 53, 59 | 177, 71, 167 |
+| Largest node's memory, MB | 753, 750, 747 | 593, 559, 600 |
+
+The host was contended during the first run of 1.2.0.
